@@ -276,13 +276,18 @@ impl Institution {
         Self::parse_end_agents(find_element(transaction, "OrgnlTxRef"))
     }
 
-    /// Returns the application header's `Fr` or `To`, if it has a BIC or a clearing id.
+    /// Returns the application header's `Fr` or `To`, if it has a BIC or a clearing id. Swift's
+    /// older header has `From` instead of `Fr`, and a `Type` and an `Id` in each.
     fn parse_header_party(header: Node, role: &'static str) -> Option<Self> {
-        let party = find_element(header, role)?;
+        let party = find_element(header, role)
+            .or_else(|| find_element(header, "From").filter(|_| role == "Fr"))?;
         let institution = match find_element(party, "FIId") {
             Some(agent) => Self::parse_agent(agent, role)?,
             None => {
-                let bic = find_text(party, "OrgId/Id/OrgId/AnyBIC");
+                let bic = match find_text(party, "Type").as_deref() {
+                    Some("BIC") => find_text(party, "Id"),
+                    _ => find_text(party, "OrgId/Id/OrgId/AnyBIC"),
+                };
                 Self { role, bic, clearing_id: None, clearing_system: None }
             }
         };

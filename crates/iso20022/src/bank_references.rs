@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::{
     References,
-    document::{find_element, find_text, get_text, parse_document},
+    document::{decode_text, find_element, find_text, get_text, parse_document},
     envelope::Envelope,
     message_type::MessageType,
     original::find_identifier,
@@ -104,7 +104,8 @@ impl BankReferences {
     }
 
     fn parse_message(id: TransferId, payload: &[u8]) -> Option<Self> {
-        let document = parse_document(payload).ok()?;
+        let text = decode_text(payload).ok()?;
+        let document = parse_document(&text).ok()?;
         let envelope = Envelope::locate_parts(&document).ok()?;
         let parse_references = |element: Node| match envelope.message_type.is_credit_transfer() {
             true => References::parse(element),

@@ -1,5 +1,7 @@
 //! Parsing of untrusted XML in bounded time, memory and stack depth.
 
+use std::{borrow::Cow, ops::Range};
+
 use pelham_crypto::{Digest, hash_bytes};
 use roxmltree::{Document, Node, ParsingOptions};
 use xmlparser::{ElementEnd, Token, Tokenizer};
@@ -18,12 +20,52 @@ const MAX_VALUE_LENGTH: usize = 512;
 /// About 70 MB of tree.
 const MAX_NODE_COUNT: u32 = 1_000_000;
 
-/// Checks the limits and builds the tree.
-pub(crate) fn parse_document(bytes: &[u8]) -> Result<Document<'_>, MessageError> {
+/// Returns the text for [`parse_document`].
+pub(crate) fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, MessageError> {
     if bytes.len() > MAX_MESSAGE_BYTES {
         return Err(MessageError::LimitExceeded { name: "bytes", limit: MAX_MESSAGE_BYTES });
     }
     let text = str::from_utf8(bytes).map_err(|error| MessageError::NotUtf8(error.valid_up_to()))?;
+    Ok(add_common_root(text))
+}
+
+/// Puts a leading `AppHdr` and all that follows it into one `Envelope` element, and omits a second XML
+/// declaration after the header. Any other text is returned unchanged.
+pub(crate) fn add_common_root(text: &str) -> Cow<'_, str> {
+    let Some(header) = find_leading_header(text) else { return text.into() };
+    let rest = &text[header.end..];
+    let (spacing, rest) = rest.split_at(rest.len() - rest.trim_ascii_start().len());
+    let declaration = rest.strip_prefix("<?xml ").and_then(|rest| rest.split_once("?>"));
+    let rest = declaration.map_or(rest, |(_, rest)| rest);
+    [&text[..header.start], "<Envelope>", &text[header], spacing, rest, "</Envelope>"]
+        .concat()
+        .into()
+}
+
+/// Returns the range of the first element, if that is a complete `AppHdr`.
+fn find_leading_header(text: &str) -> Option<Range<usize>> {
+    let (mut start, mut depth) = (None, 0_usize);
+    for token in Tokenizer::from(text) {
+        match token.ok()? {
+            Token::ElementStart { local, .. } if depth == 0 && local != "AppHdr" => return None,
+            Token::ElementStart { span, .. } => {
+                start.get_or_insert(span.start());
+                depth += 1;
+            }
+            Token::ElementEnd { end: ElementEnd::Close(..) | ElementEnd::Empty, span } => {
+                depth = depth.checked_sub(1)?;
+                if depth == 0 {
+                    return Some(start?..span.end());
+                }
+            }
+            _ => {}
+        }
+    }
+    None
+}
+
+/// Checks the limits and builds the tree.
+pub(crate) fn parse_document(text: &str) -> Result<Document<'_>, MessageError> {
     check_limits(text)?;
     let options = ParsingOptions { nodes_limit: MAX_NODE_COUNT, ..ParsingOptions::default() };
     Document::parse_with_options(text, options)

@@ -5,7 +5,7 @@ use xmlparser::{Token, Tokenizer};
 
 use crate::{
     MessageError, Rejection,
-    document::{find_text, get_line, get_name, iter_children},
+    document::{add_common_root, find_text, get_line, get_name, iter_children},
     message_type::MessageType,
     reason::reject_malformed,
 };
@@ -107,10 +107,12 @@ impl<'a, 'input> Envelope<'a, 'input> {
         if MessageType::from_body_name(body_name) != Some(self.message_type) {
             return Err(reject_malformed(format!("{body_name} is not the body of a {own_type}")));
         }
-        let declared = self.application_header.and_then(|header| find_text(header, "MsgDefIdr"));
-        if let Some(declared) = declared.filter(|declared| !declared.contains(own_type)) {
-            let detail = format!("MsgDefIdr is {declared:?}, but the document is a {own_type}");
-            return Err(reject_malformed(detail));
+        for name in ["MsgDefIdr", "MsgName"] {
+            let declared = self.application_header.and_then(|header| find_text(header, name));
+            if let Some(declared) = declared.filter(|declared| !declared.contains(own_type)) {
+                let detail = format!("{name} is {declared:?}, but the document is a {own_type}");
+                return Err(reject_malformed(detail));
+            }
         }
         let mut elements = iter_outside(self.body).chain([self.body, self.group_header]);
         elements.find(|element| self.is_foreign(*element)).map_or(Ok(()), |element| {
@@ -164,9 +166,9 @@ impl<'a, 'input> Envelope<'a, 'input> {
 /// Returns the identifier and the type of the first business message in `bytes`, as far as they
 /// are readable. It needs no tree, so it also works on a truncated or oversized document.
 pub fn scan_identity(bytes: &[u8]) -> (Option<String>, Option<String>) {
-    let text = bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    let text = add_common_root(bytes.utf8_chunks().next().map_or("", |chunk| chunk.valid()));
     let (mut name, mut recent_elements) = (None, ["", ""]);
-    for token in Tokenizer::from(text).map_while(Result::ok) {
+    for token in Tokenizer::from(&*text).map_while(Result::ok) {
         match (token, recent_elements) {
             (Token::ElementStart { local, .. }, [_, last]) => {
                 recent_elements = [last, local.as_str()];

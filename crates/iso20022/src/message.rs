@@ -1,6 +1,6 @@
 //! A message that moves money: a pacs.008, pacs.009 or pacs.004.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use roxmltree::Node;
 
@@ -8,7 +8,7 @@ use crate::{
     OriginalPayment, Rejection, Transaction,
     agents::Agents,
     amounts::check_totals,
-    document::{find_text, parse_document},
+    document::{decode_text, find_text, parse_document},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
@@ -37,6 +37,8 @@ pub struct Message<'a> {
     /// Whether all transactions name their creditor in the same words.
     has_equal_receivers: bool,
     bytes: &'a [u8],
+    /// `bytes` with one root element. The transactions' ranges refer to it.
+    text: Cow<'a, str>,
 }
 
 /// A document from which no transactions are read. Its reason is FF01.
@@ -72,11 +74,16 @@ impl From<MessageError> for Rejection {
 impl<'a> Message<'a> {
     /// Parses the one pacs.008, pacs.009 or pacs.004 in an XML document.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, MessageError> {
-        let document = parse_document(bytes)?;
-        Self::from_envelope(Envelope::locate_parts(&document)?, bytes)
+        let text = decode_text(bytes)?;
+        let document = parse_document(&text)?;
+        Self::from_envelope(Envelope::locate_parts(&document)?, bytes, text.clone())
     }
 
-    pub(crate) fn from_envelope(envelope: Envelope, bytes: &'a [u8]) -> Result<Self, MessageError> {
+    pub(crate) fn from_envelope(
+        envelope: Envelope,
+        bytes: &'a [u8],
+        text: Cow<'a, str>,
+    ) -> Result<Self, MessageError> {
         let (message_type, elements) = (envelope.message_type, envelope.list_transactions());
         let originals = match message_type {
             MessageType::Return => OriginalPayment::parse_all(&elements, message_type),
@@ -103,7 +110,7 @@ impl<'a> Message<'a> {
             left == right
         });
         let (name, id) = (envelope.name, group.id.clone());
-        Ok(Self { name, id, transactions, rejection, frames, has_equal_receivers, bytes })
+        Ok(Self { name, id, transactions, rejection, frames, has_equal_receivers, bytes, text })
     }
 
     /// Returns the parts that, concatenated, are the message with only the transaction at `index`.
@@ -120,7 +127,7 @@ impl<'a> Message<'a> {
     fn frame_transaction(&self, index: usize, has_one_creditor: bool) -> [&[u8]; 3] {
         match self.frames.as_ref().map(|frames| &frames[usize::from(has_one_creditor)]) {
             Some(Frame { prefix, suffix }) => {
-                [prefix, &self.bytes[self.transactions[index].range.clone()], suffix]
+                [prefix, self.text[self.transactions[index].range.clone()].as_bytes(), suffix]
             }
             None => [self.bytes, &[], &[]],
         }

@@ -1,7 +1,9 @@
 //! Any message that a member submits.
 
 use crate::{
-    Message, Notice, Rejection, StatusRequest, document::parse_document, envelope::Envelope,
+    Message, Notice, Rejection, StatusRequest,
+    document::{decode_text, parse_document},
+    envelope::Envelope,
     message_type::MessageType,
 };
 
@@ -19,14 +21,15 @@ pub enum Request<'a> {
 impl<'a> Request<'a> {
     /// Parses the one business message in an XML document.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Rejection> {
-        let document = parse_document(bytes)?;
+        let text = decode_text(bytes)?;
+        let document = parse_document(&text)?;
         let envelope = Envelope::locate_parts(&document)?;
         Ok(match envelope.message_type {
             MessageType::StatusRequest => Self::Status(StatusRequest::parse(&envelope)?),
             MessageType::CancellationRequest | MessageType::Resolution => {
                 Self::Notice(Notice::parse(envelope)?)
             }
-            _ => Self::Payment(Message::from_envelope(envelope, bytes)?),
+            _ => Self::Payment(Message::from_envelope(envelope, bytes, text.clone())?),
         })
     }
 }

@@ -9,7 +9,7 @@ use roxmltree::Node;
 
 use crate::{
     Rejection,
-    document::{get_line, get_name},
+    document::{find_element, get_line, get_name},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
@@ -172,6 +172,12 @@ const APPLICATION_HEADER: Content = Children(&[
     ("BizMsgIdr MsgDefIdr BizSvc CreDt BizPrcgDt CpyDplct PssblDplct", Text),
     ("CharSet MktPrctc Prty Sgntr Rltd*", Opaque),
 ]);
+/// Swift's header from before head.001, in the namespace `urn:swift:xsd:$ahV10`.
+const SWIFT_HEADER: Content = Children(&[
+    ("From To", Children(&[("Type Id", Text)])),
+    ("SvcName MsgName MsgRef CrDate", Text),
+    ("Dup", Opaque),
+]);
 
 /// Checks the elements of the message and of its application header.
 pub(crate) fn check_structure(envelope: &Envelope) -> Result<(), Rejection> {
@@ -186,7 +192,9 @@ pub(crate) fn check_structure(envelope: &Envelope) -> Result<(), Rejection> {
     if envelope.body.first_element_child() != Some(envelope.group_header) {
         return Err(reject_element(envelope.group_header, "must precede the transactions"));
     }
-    envelope.application_header.map_or(Ok(()), |header| check_root(header, APPLICATION_HEADER))
+    let Some(header) = envelope.application_header else { return Ok(()) };
+    let is_swift_header = find_element(header, "MsgRef").is_some();
+    check_root(header, if is_swift_header { SWIFT_HEADER } else { APPLICATION_HEADER })
 }
 
 /// An envelope may declare `root` in its own namespace, so the first child sets the message's.

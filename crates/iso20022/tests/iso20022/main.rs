@@ -1,6 +1,7 @@
 //! Integration tests of `pelham-iso20022`.
 
 mod chains;
+mod envelopes;
 mod messages;
 mod reports;
 mod rules;

@@ -8,8 +8,8 @@ use pelham_iso20022::{MAX_MESSAGE_BYTES, Message, MessageError, Payment, Rejecti
 use pelham_types::{AccountId, Configuration, FaultBounds, development::DevelopmentNetwork};
 use proptest::prelude::*;
 
-const PACS008: &str = include_str!("../../../../examples/messages/pacs008.xml");
-const PACS009: &str = include_str!("../../../../examples/messages/pacs009.xml");
+pub const PACS008: &str = include_str!("../../../../examples/messages/pacs008.xml");
+pub const PACS009: &str = include_str!("../../../../examples/messages/pacs009.xml");
 const UETR: &str = "3f6c1b52-9d0e-4a77-8c35-51e2a4b7d908";
 
 static CONFIGURATION: LazyLock<Configuration> = LazyLock::new(|| {
@@ -17,7 +17,7 @@ static CONFIGURATION: LazyLock<Configuration> = LazyLock::new(|| {
     Configuration::from_genesis(&DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis)
 });
 
-fn resolve_payments(text: &str) -> Vec<Result<Payment, Rejection>> {
+pub fn resolve_payments(text: &str) -> Vec<Result<Payment, Rejection>> {
     let message = Message::parse(text.as_bytes()).unwrap();
     message
         .transactions
