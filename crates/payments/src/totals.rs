@@ -18,6 +18,11 @@ impl PaymentTotals {
         self.payment_count
     }
 
+    /// Returns the sum in `currency`, in minor units, if any payment has that currency.
+    pub fn get_sum(&self, currency: CurrencyCode) -> Option<i128> {
+        self.sums.get(&currency).map(|(_, sum)| *sum)
+    }
+
     /// Returns the decimal sums by currency code.
     pub fn format_sums(&self) -> BTreeMap<String, String> {
         let sums = self.sums.values();

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
 mod back_office;
+mod coverage;
 mod csv_rules;
 mod event_stream;
 #[path = "../../../payments/tests/payments/examples.rs"]

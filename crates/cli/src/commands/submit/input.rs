@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use pelham_iso20022::MAX_MESSAGE_BYTES;
 use pelham_payments::{
-    Settler, find_duplicates,
+    PaymentTotals, Settler, find_duplicates,
     message::PreparedMessage,
     payment_file::{CheckOptions, PaymentFile},
 };
@@ -62,6 +62,13 @@ impl Input {
         };
         let output_path = directory.unwrap_or(Path::new("")).join(name);
         Ok(Self { path: path.into(), output_path, content })
+    }
+
+    pub fn compute_totals(&self) -> anyhow::Result<PaymentTotals> {
+        Ok(match &self.content {
+            Content::Table(file) => file.compute_totals()?,
+            Content::Message(message) => message.compute_totals(),
+        })
     }
 
     pub fn is_message(&self) -> bool {

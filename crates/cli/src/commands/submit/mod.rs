@@ -1,5 +1,6 @@
 //! `pelham submit`: settles CSV files and ISO 20022 messages.
 
+mod coverage;
 mod earlier_outcomes;
 mod input;
 mod report;
@@ -54,7 +55,7 @@ pub struct Arguments {
     /// Pay every row, whatever this CSV column holds. Repeat it for each column.
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
-    /// Check the files and print their totals, but send nothing.
+    /// Check the files and compare their totals with the balances, but send nothing.
     #[arg(long)]
     check: bool,
 }
@@ -93,8 +94,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             let error = anyhow!("cannot read the member's registered element; {remedy}");
             return Err(Exit::Unknown.wrap_error(error));
         }
-        let files = inputs.iter().map(FileReport::from_checked).collect::<anyhow::Result<_>>()?;
-        return Report::new(files, true).print_report(session.output);
+        let totals = inputs.iter().map(Input::compute_totals).collect::<Result<Vec<_>, _>>()?;
+        let coverage = coverage::compare_with_balances(&session, &totals).await?;
+        let files = inputs.iter().zip(&totals).map(|(x, sums)| FileReport::from_checked(x, sums));
+        return Report::new(files.collect(), Some(coverage)).print_report(session.output);
     }
     let settler = session.create_settler()?;
     if !input::check_unique_ids(&settler, &inputs).await.context("nothing was sent")? {
@@ -125,7 +128,7 @@ async fn settle_and_report(
 ) -> anyhow::Result<Exit> {
     let files = settle_inputs(settler, inputs).await;
     crate::session::explain_unknown_outcomes(settler.begin_submission().get_client());
-    files.and_then(|files| Report::new(files, false).print_report(output)).map_err(|error| {
+    files.and_then(|files| Report::new(files, None).print_report(output)).map_err(|error| {
         let context =
             "payments may have settled; run the same command again to learn their outcomes";
         Exit::Unknown.wrap_error(error.context(context))

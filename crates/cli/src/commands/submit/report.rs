@@ -3,11 +3,16 @@
 use std::{collections::BTreeMap, fmt, path::PathBuf};
 
 use pelham_iso20022::pacs002::{Original, Status, StatusReport};
-use pelham_payments::{OutcomeCounts, message::count_statuses, settlement::describe_repeat};
+use pelham_payments::{
+    OutcomeCounts, PaymentTotals, message::count_statuses, settlement::describe_repeat,
+};
 use pelham_types::TransferId;
 use serde::Serialize;
 
-use super::input::{Content, Input};
+use super::{
+    coverage::Coverage,
+    input::{Content, Input},
+};
 use crate::{exit::Exit, output::Output};
 
 #[derive(Serialize)]
@@ -15,8 +20,9 @@ pub struct Report {
     #[serde(flatten)]
     counts: OutcomeCounts,
     files: Vec<FileReport>,
-    #[serde(skip)]
-    is_check: bool,
+    /// With `--check`: each currency's total over all files, beside its balance.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    coverage: Option<Vec<Coverage>>,
 }
 
 #[derive(Default, Serialize)]
@@ -60,15 +66,16 @@ struct TransactionReport {
 }
 
 impl Report {
-    pub fn new(files: Vec<FileReport>, is_check: bool) -> Self {
-        Self { counts: files.iter().map(|file| file.counts).sum(), files, is_check }
+    pub fn new(files: Vec<FileReport>, coverage: Option<Vec<Coverage>>) -> Self {
+        Self { counts: files.iter().map(|file| file.counts).sum(), files, coverage }
     }
 
     /// Prints the report, and returns its exit code.
     pub fn print_report(&self, output: Output) -> anyhow::Result<Exit> {
         output.print_value(self)?;
+        let is_covered = self.coverage.iter().flatten().all(Coverage::is_sufficient);
         Ok(match self.counts.unknown_count {
-            0 => Exit::from_success(self.counts.rejected_count == 0),
+            0 => Exit::from_success(self.counts.rejected_count == 0 && is_covered),
             _ => Exit::Unknown,
         })
     }
@@ -104,20 +111,15 @@ impl FileReport {
     }
 
     /// Describes an input that is not sent.
-    pub fn from_checked(input: &Input) -> anyhow::Result<Self> {
-        let (mut report, sums) = match &input.content {
-            Content::Table(file) => {
-                (Self::from_counts(input, OutcomeCounts::default()), file.compute_totals()?)
-            }
-            Content::Message(message) => (
-                Self::from_statuses(input, &message.build_local_report()),
-                message.compute_totals(),
-            ),
+    pub fn from_checked(input: &Input, sums: &PaymentTotals) -> Self {
+        let mut report = match &input.content {
+            Content::Table(_) => Self::from_counts(input, OutcomeCounts::default()),
+            Content::Message(message) => Self::from_statuses(input, &message.build_local_report()),
         };
         report.transactions.retain(|transaction| transaction.reason.is_some());
         report.counts.unknown_count = 0;
         let totals = Totals { valid_count: sums.get_payment_count(), totals: sums.format_sums() };
-        Ok(Self { output_file: None, totals: Some(totals), ..report })
+        Self { output_file: None, totals: Some(totals), ..report }
     }
 }
 
@@ -139,7 +141,8 @@ impl TransactionReport {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.files.iter().try_for_each(|file| write!(formatter, "{file}"))?;
-        if self.is_check {
+        if let Some(coverage) = &self.coverage {
+            coverage.iter().try_for_each(|currency| writeln!(formatter, "{currency}"))?;
             writeln!(formatter, "nothing was sent")?;
         } else if self.counts.unknown_count > 0 {
             writeln!(formatter, "run the same command again to learn the unknown outcomes")?;

@@ -1,0 +1,68 @@
+//! The comparison of the files' totals with the member's balances, for `--check`.
+
+use std::fmt;
+
+use anyhow::Context;
+use pelham_client::ReadOptions;
+use pelham_payments::PaymentTotals;
+use pelham_types::{Currency, CurrencyCode};
+use serde::Serialize;
+
+use crate::session::{Session, convert_read_error};
+
+/// One currency's total over all files, and the member's certified balance.
+#[derive(Serialize)]
+pub struct Coverage {
+    currency: CurrencyCode,
+    total: String,
+    balance: String,
+    /// The amount by which `total` exceeds `balance`, if it does.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shortfall: Option<String>,
+}
+
+/// Returns an item for each currency that occurs in `totals`.
+pub async fn compare_with_balances(
+    session: &Session,
+    totals: &[PaymentTotals],
+) -> anyhow::Result<Vec<Coverage>> {
+    let read = session.client.get_balances(None, ReadOptions::default());
+    let certified = read
+        .await
+        .map_err(convert_read_error)
+        .context("cannot read the balances; nothing was sent")?;
+    let configuration = session.get_configuration();
+    let compare = |(currency, balance): (&Currency, i64)| {
+        let sums = totals.iter().filter_map(|file| file.get_sum(currency.code));
+        let total = sums.reduce(|left, right| left + right)?;
+        let shortfall = total - i128::from(balance);
+        Some(Coverage {
+            currency: currency.code,
+            total: currency.format_amount(total),
+            balance: currency.format_amount(balance),
+            shortfall: (shortfall > 0).then(|| currency.format_amount(shortfall)),
+        })
+    };
+    let balances = certified.list_balances(configuration, session.member);
+    Ok(configuration.currencies.iter().zip(balances).filter_map(compare).collect())
+}
+
+impl Coverage {
+    pub fn is_sufficient(&self) -> bool {
+        self.shortfall.is_none()
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { currency, total, balance, shortfall } = self;
+        match shortfall {
+            None => write!(formatter, "the balance of {balance} {currency} covers {total}"),
+            Some(shortfall) => write!(
+                formatter,
+                "the total of {total} {currency} exceeds the balance of {balance} by {shortfall}; \
+                 unless that much of it has already settled, some payments would be rejected for good"
+            ),
+        }
+    }
+}

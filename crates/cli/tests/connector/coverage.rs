@@ -1,0 +1,26 @@
+//! `submit --check` compares the total of all files with the balance.
+
+use serde_json::json;
+
+use crate::{
+    files::{HEADER, write_files},
+    support::TestCluster,
+};
+
+#[test]
+fn a_check_fails_if_the_files_together_exceed_a_balance() {
+    let cluster = TestCluster::start();
+    let first = format!("{HEADER}PAY-1,1,1000000,EUR\nPAY-2,1,5,USD\n");
+    write_files(&cluster, &[("a.csv", &first), ("b.csv", &format!("{HEADER}PAY-3,1,0.01,EUR\n"))]);
+    cluster.run_as(0, "submit a.csv --check").expect_exit(0);
+    let report = cluster.run_as(0, "submit a.csv b.csv --check --json").expect_json(1);
+    let expected = json!([
+        {"currency": "EUR", "total": "1000000.01", "balance": "1000000.00", "shortfall": "0.01"},
+        {"currency": "USD", "total": "5.00", "balance": "1000000.00"},
+    ]);
+    assert_eq!(report["coverage"], expected);
+
+    cluster.run_as(0, "transfer --to 1 --amount 2 --currency EUR").expect_exit(0);
+    let result = cluster.run_as(0, "submit a.csv --check").expect_exit(1);
+    assert!(result.stdout.contains("exceeds the balance of 999998.00 by 2.00"), "{result:?}");
+}
