@@ -38,3 +38,12 @@ fn a_stream_from_the_latest_block_resumes_before_its_first_transfer() {
     let transfer: Value = serde_json::from_str(&data).unwrap();
     assert_eq!((&*event_type, &transfer["reference"]), ("", &"MISSED".into()));
 }
+
+#[test]
+fn a_stream_tells_proxies_not_to_buffer_it() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 1, "");
+    let request = connector.agent.get(connector.url.clone() + "/v1/stream");
+    let response = request.header("authorization", &connector.authorization).call().unwrap();
+    assert_eq!(response.headers()["x-accel-buffering"], "no");
+}

@@ -6,13 +6,7 @@
 
 use std::{collections::VecDeque, io::Write, sync::Arc, time::Duration};
 
-use axum::{
-    Json,
-    body::Body,
-    extract::State,
-    http::{HeaderMap, header},
-    response::IntoResponse,
-};
+use axum::{Json, body::Body, extract::State, http::HeaderMap, response::IntoResponse};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures_util::{StreamExt, future::ready, stream};
 use parking_lot::Mutex;
@@ -162,6 +156,8 @@ pub(super) async fn list_transfers(
 }
 
 /// Follow the member's transfers as server-sent events
+///
+/// The response never ends. A client that reads whole responses must poll `GET /v1/transfers`, which has the same items and cursors.
 #[utoipa::path(
     get, path = "/v1/stream", tag = "stream",
     params(StreamQuery, ("Last-Event-ID" = Option<String>, Header, description = "Overrides cursor")),
@@ -202,8 +198,8 @@ pub(super) async fn stream_transfers(
     });
     let pages = jobs.map(tokio::task::spawn_blocking).buffered(FORMATTING_TASK_COUNT);
     let body = stream::once(ready(Ok(first_event))).chain(pages).take_until(shutdown);
-    let headers =
-        [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
+    // nginx would otherwise hold events back until they fill its buffer.
+    let headers = [("content-type", "text/event-stream"), ("x-accel-buffering", "no")];
     Ok((headers, Body::from_stream(body)))
 }
 
