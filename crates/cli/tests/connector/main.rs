@@ -11,6 +11,7 @@ mod examples;
 mod exceptions;
 mod files;
 mod finality;
+mod generated_clients;
 mod http;
 mod identity;
 mod interruptions;

@@ -7,6 +7,7 @@
 mod admission;
 mod error;
 mod extract;
+mod messages;
 mod metrics;
 mod openapi;
 mod reads;
@@ -90,8 +91,10 @@ fn list_routes() -> OpenApiRouter<Arc<Service>> {
     OpenApiRouter::with_openapi(openapi::build_base_document())
         .routes(routes!(submit::submit_transfer, stream::list_transfers))
         .routes(routes!(submit::submit_batch))
-        .routes(routes!(submit::submit_message))
-        .routes(routes!(submit::resolve_message))
+        .routes(routes!(messages::submit_message))
+        .routes(routes!(messages::resolve_message))
+        .routes(routes!(messages::submit_json_message))
+        .routes(routes!(messages::resolve_json_message))
         .routes(routes!(submit::resolve_transfer))
         .routes(routes!(stream::stream_transfers))
         .routes(routes!(reads::get_transfer))
@@ -102,6 +105,7 @@ fn list_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(reads::get_network))
         .routes(routes!(reads::get_status))
         .routes(routes!(statement::get_statement))
+        .routes(routes!(statement::get_statement_file))
         .routes(routes!(metrics::get_metrics))
 }
 

@@ -1,7 +1,10 @@
 //! The OpenAPI document, which is generated from the routes that the server uses.
+//!
+//! Client generators parse a response as JSON unless it is declared as [`Binary`], and give each
+//! operation one return type. So an operation has one media type, whatever its parameters.
 
 use utoipa::{
-    OpenApi,
+    OpenApi, ToSchema,
     openapi::{
         self, Content, Ref, ResponseBuilder,
         path::Operation,
@@ -21,6 +24,12 @@ use super::{error::ApiError, list_routes, stream};
     components(schemas(ApiError, stream::Direction))
 )]
 struct ApiDocument;
+
+/// The bytes of the body.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[allow(dead_code, reason = "it only describes responses")]
+pub(super) struct Binary(Vec<u8>);
 
 /// Returns the OpenAPI document.
 pub fn build_openapi_document() -> openapi::OpenApi {

@@ -19,6 +19,7 @@ use super::{
     Service,
     error::ApiError,
     extract::{MemberName, Path, Query, parse_path_id},
+    openapi::Binary,
     response::ResponsePermit,
     views::TransferView,
 };
@@ -171,7 +172,8 @@ pub(super) async fn add_opening(
     get, path = "/v1/transfers/{id}/payload", tag = "read",
     params(("id" = String, Path, description = "A UUID or reference"), LookupQuery),
     responses(
-        (status = 200, description = "The payload", content_type = "application/octet-stream"),
+        (status = 200, description = "The payload", body = inline(Binary),
+            content_type = "application/octet-stream"),
         (status = 403, description = "The member is neither debtor nor creditor", body = ApiError),
         (status = 404, description = "No outcome so far; it may still settle", body = ApiError),
         (status = 410, description = "`bad_encoding` or `missing_key`", body = ApiError),

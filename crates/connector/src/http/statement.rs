@@ -14,7 +14,7 @@ use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Service, error::ApiError, extract::Query};
+use super::{Service, error::ApiError, extract::Query, openapi::Binary};
 
 const DEFAULT_ENTRY_COUNT: u64 = 1000;
 const MAX_ENTRY_COUNT: u64 = 10_000;
@@ -31,8 +31,9 @@ pub(super) struct StatementQuery {
     from_time: Option<String>,
     /// The end, exclusive.
     to_time: Option<String>,
-    /// The default is `json`.
-    #[param(inline)]
+    /// The default is `json`. It changes the media type of `/v1/statement`, so the OpenAPI document
+    /// lists it only for `/v1/statement/file`.
+    #[param(ignore)]
     format: Option<Format>,
     /// A page ends with the block in which it reaches this many entries. The default is 1000.
     #[param(minimum = 1, maximum = 10_000)]
@@ -53,13 +54,34 @@ struct StatementPage {
     next_cursor: Option<String>,
 }
 
+/// Get a page of the member's statement as a camt.053, CSV or JSON file
+#[utoipa::path(
+    get, path = "/v1/statement/file", tag = "read",
+    params(("format" = inline(Format), Query), StatementQuery),
+    responses(
+        (status = 200, description = "The page. It opens with the previous page's closing balances",
+            headers(("Next-Cursor" = String, description = "Absent on the last page")),
+            body = inline(Binary), content_type = "application/octet-stream"),
+        (status = 429, description = "Too many page and block reads", body = ApiError),
+        (status = 500, description = "The entries do not reconcile", body = ApiError),
+        (status = 503, description = "No validator answered", body = ApiError),
+    )
+)]
+pub(super) async fn get_statement_file(
+    service: State<Arc<Service>>,
+    query: Query<StatementQuery>,
+) -> Result<impl IntoResponse, ApiError> {
+    let page = get_statement(service, query).await?;
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], page))
+}
+
 /// Get a page of the member's statement
 #[utoipa::path(
     get, path = "/v1/statement", tag = "read", params(StatementQuery),
     responses(
         (status = 200, description = "The page. It opens with the previous page's closing balances",
             headers(("Next-Cursor" = String, description = "Absent on the last page")),
-            content((StatementPage = "application/json"), (String = "text/csv"), (String = "application/xml"))),
+            body = StatementPage),
         (status = 429, description = "Too many page and block reads", body = ApiError),
         (status = 500, description = "The entries do not reconcile", body = ApiError),
         (status = 503, description = "No validator answered", body = ApiError),

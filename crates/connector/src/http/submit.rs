@@ -5,12 +5,10 @@ use std::sync::Arc;
 use axum::{
     Extension, Json,
     extract::{Request, State},
-    http::{StatusCode, header},
-    response::{IntoResponse, Response},
+    http::StatusCode,
 };
 use futures_util::FutureExt;
 use pelham_client::{Transfer, TransferResult};
-use pelham_iso20022::pacs002::Status;
 use pelham_types::{AccountId, Configuration, Outcome, TransferId};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
@@ -26,7 +24,6 @@ use super::{
     views::ResultView,
 };
 use pelham_payments::{
-    message::{PreparedMessage, render_report},
     resolve_id,
     settlement::{get_status, is_already_settled},
 };
@@ -57,10 +54,6 @@ pub(super) struct ResolveQuery {
     #[serde(default)]
     transfer_id: bool,
 }
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct EmptyQuery {}
 
 /// Submit one transfer and wait for its outcome
 #[utoipa::path(
@@ -120,84 +113,6 @@ pub(super) async fn submit_batch(
     Ok(Json(BatchResponse { results: results.collect() }))
 }
 
-/// Submit a pacs.008, pacs.009, pacs.004, pacs.028, camt.056 or camt.029 and wait for its pacs.002
-#[utoipa::path(
-    post, path = "/v1/iso20022", tag = "submit",
-    request_body(content = String, content_type = "application/xml"),
-    responses(
-        (status = 200, description = "A pacs.002: ACSC, RJCT, PDNG, or ACTC for a delivered notice",
-            body = String, content_type = "application/xml"),
-        (status = 400, description = "A pacs.002 that rejects the whole message",
-            body = String, content_type = "application/xml"),
-    )
-)]
-pub(super) async fn submit_message(
-    State(service): State<Arc<Service>>,
-    Query(_): Query<EmptyQuery>,
-    Extension(record): Extension<Arc<RequestRecord>>,
-    request: Request,
-) -> Result<Response, ApiError> {
-    answer_message(service, record, request, |_| {}).await
-}
-
-/// Get the final outcomes of a pacs.008, pacs.009 or pacs.004, without paying
-///
-/// A transaction without an outcome is certified as expired (AB03), so that no copy of it can settle.
-#[utoipa::path(
-    post, path = "/v1/iso20022/resolve", tag = "submit",
-    request_body(content = String, content_type = "application/xml"),
-    responses(
-        (status = 200, description = "A pacs.002: ACSC, RJCT or PDNG",
-            body = String, content_type = "application/xml"),
-        (status = 400, description = "A pacs.002 that rejects the whole message",
-            body = String, content_type = "application/xml"),
-    )
-)]
-pub(super) async fn resolve_message(
-    State(service): State<Arc<Service>>,
-    Query(_): Query<EmptyQuery>,
-    Extension(record): Extension<Arc<RequestRecord>>,
-    request: Request,
-) -> Result<Response, ApiError> {
-    answer_message(service, record, request, PreparedMessage::expire_transactions).await
-}
-
-async fn answer_message(
-    service: Arc<Service>,
-    record: Arc<RequestRecord>,
-    request: Request,
-    adjust_message: fn(&mut PreparedMessage),
-) -> Result<Response, ApiError> {
-    let (body, permit) = service.admission.read_body(request).await?;
-    let (member, bytes) = (service.client.get_member(), body.clone());
-    let prepare = move |configuration: &Configuration| {
-        let mut message = PreparedMessage::new(configuration, member, &bytes);
-        adjust_message(&mut message);
-        message
-    };
-    let configuration = service.get_configuration();
-    let message = prepare(&configuration);
-    let permits = service.admission.reserve_transfers(&message.list_transfers(), permit)?;
-    let settlement = async move {
-        let submission = service.settler.begin_submission();
-        let message = submission.confirm_message((configuration, message), &body, prepare).await;
-        let report = submission.settle_message(&message).await;
-        let submitted = report.statuses.iter().flatten().filter(|item| item.inquiry.is_none());
-        let statuses = submitted.map(|item| (item.status.clone(), item.is_already_settled()));
-        let refusal =
-            report.statuses.as_ref().err().map(|item| (Status::Rejected(item.clone()), false));
-        record.record_statuses(
-            report.original_id.clone().unwrap_or_default(),
-            statuses.chain(refusal),
-        );
-        report
-    };
-    let report = run_detached(permits, settlement).await;
-    let status = if report.statuses.is_ok() { StatusCode::OK } else { StatusCode::BAD_REQUEST };
-    Ok((status, [(header::CONTENT_TYPE, "application/xml")], render_report(&report))
-        .into_response())
-}
-
 /// Get the final outcome of one of the member's ids, without paying
 ///
 /// An id without an outcome is certified as `expired`, so that no transfer can settle under it.
@@ -206,7 +121,7 @@ async fn answer_message(
     params(("id" = String, Path, description = "A UUID or reference"), ResolveQuery),
     responses(
         (status = 200, description = "The final outcome, settled or not", body = ResultView),
-        (status = 409, description = "The id may be a message's other reference. If it is a key or a duplicate, the body is the result `conflict`", body = ApiError),
+        (status = 409, description = "An `Error` if the id may be a message's other reference, or the `SubmissionResult` `conflict` if it is a key or a duplicate", body = Object),
         (status = 429, description = "Overloaded; this request sent nothing", body = ApiError),
         (status = 504, description = "Outcome unknown; send it again", body = ResultView),
     )
@@ -282,7 +197,7 @@ async fn settle_request(
 
 /// Runs `settlement` in a task of its own, so that a caller's disconnection neither submits half of
 /// a request nor releases its `permits` while transfers are pending.
-fn run_detached<T: Send + 'static>(
+pub(super) fn run_detached<T: Send + 'static>(
     permits: [OwnedSemaphorePermit; 3],
     settlement: impl Future<Output = T> + Send + 'static,
 ) -> impl Future<Output = T> {

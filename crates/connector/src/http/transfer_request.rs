@@ -33,13 +33,18 @@ pub(super) struct TransferRequest<'a> {
     #[schema(example = "EUR")]
     currency: String,
     /// Up to 65,536 bytes for the creditor, in standard Base64.
-    #[serde(default, borrow)]
-    #[schema(value_type = String, required = false)]
-    payload_base64: Cow<'a, str>,
+    #[serde(borrow)]
+    #[schema(value_type = Option<String>)]
+    payload_base64: Option<BorrowedText<'a>>,
     /// The ledger time after which the transfer is `expired`. The default is in 10 minutes.
     #[schema(format = DateTime)]
     deadline: Option<String>,
 }
+
+/// Serde copies a `Cow` that is directly inside an `Option`.
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct BorrowedText<'a>(#[serde(borrow)] Cow<'a, str>);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an object with a list of transfers")]
@@ -105,7 +110,8 @@ impl TransferRequest<'_> {
             Reason::UnknownCurrency => build_unresolved(rejection.detail),
             _ => rejection.detail.into(),
         })?;
-        let payload = (BASE64_STANDARD.decode(self.payload_base64.as_bytes()))
+        let payload_base64 = self.payload_base64.as_ref().map_or("", |text| &text.0);
+        let payload = (BASE64_STANDARD.decode(payload_base64))
             .map_err(|error| format!("payload_base64 is not standard Base64: {error}"))?;
         if payload.len() > MAX_PAYLOAD_BYTES {
             return Err(

@@ -1,0 +1,250 @@
+//! The routes that take an ISO 20022 message: as XML, or inside JSON for generated clients.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json,
+    extract::{Request, State},
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use pelham_iso20022::{
+    Rejection, format_ledger_reference,
+    pacs002::{Original, Status, StatusReport, TransactionStatus},
+};
+use pelham_payments::message::{PreparedMessage, render_report};
+use pelham_types::{Configuration, TransferId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{
+    Service,
+    error::ApiError,
+    extract::{Query, parse_json},
+    openapi::Binary,
+    request_log::RequestRecord,
+    submit::run_detached,
+};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct EmptyQuery {}
+
+/// An ISO 20022 message.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object with xml")]
+struct MessageRequest {
+    /// The message's text, with its envelope if it has one.
+    xml: String,
+}
+
+/// The answer to a message: its pacs.002, and that report's statuses as fields.
+#[derive(Serialize, ToSchema)]
+pub(super) struct MessageResult {
+    /// `ACSC`, `ACTC`, `PART`, `PDNG` or `RJCT`. Absent if some are pending and the others rejected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(example = "ACSC")]
+    group_status: Option<&'static str>,
+    /// Present if the whole message is rejected. Then `transactions` is empty.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    rejection: Option<RejectionView>,
+    /// One result for each transaction, in the message's order.
+    transactions: Vec<TransactionResult>,
+    /// The pacs.002.
+    xml: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct TransactionResult {
+    /// The transfer id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<uuid::Uuid>)]
+    id: Option<TransferId>,
+    /// `ACSC`, `RJCT`, `ACTC` for a delivered notice, or `PDNG`: send the same message again.
+    #[schema(example = "ACSC")]
+    status: &'static str,
+    /// Whether an earlier request settled the transaction, so that this one moved no money.
+    already_settled: bool,
+    /// `ClrSysRef`: the entry's height and position.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ledger_reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    rejection: Option<RejectionView>,
+    /// With a rejection, the outcome of the other payment that has this id or reference.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(example = "ORIGINAL-ACSC")]
+    original: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Rejection)]
+struct RejectionView {
+    /// The ISO 20022 reason code.
+    #[schema(example = "AM04")]
+    reason: &'static str,
+    detail: String,
+}
+
+/// Submit a pacs.008, pacs.009, pacs.004, pacs.028, camt.056 or camt.029 and wait for its pacs.002
+///
+/// A generated client should use `POST /v1/messages`, because some generators cannot send XML.
+#[utoipa::path(
+    post, path = "/v1/iso20022", tag = "submit",
+    request_body(content = String, content_type = "application/xml"),
+    responses(
+        (status = 200, description = "A pacs.002: ACSC, RJCT, PDNG, or ACTC for a delivered notice",
+            body = inline(Binary), content_type = "application/xml"),
+        (status = 400, description = "A pacs.002 that rejects the whole message",
+            body = inline(Binary), content_type = "application/xml"),
+    )
+)]
+pub(super) async fn submit_message(
+    State(service): State<Arc<Service>>,
+    Query(_): Query<EmptyQuery>,
+    Extension(record): Extension<Arc<RequestRecord>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    settle_message(service, record, request, Ok, |_| {}).await.map(build_xml_response)
+}
+
+/// Get the final outcomes of a pacs.008, pacs.009 or pacs.004, without paying
+///
+/// A transaction without an outcome is certified as expired (AB03), so that no copy of it can settle.
+#[utoipa::path(
+    post, path = "/v1/iso20022/resolve", tag = "submit",
+    request_body(content = String, content_type = "application/xml"),
+    responses(
+        (status = 200, description = "A pacs.002: ACSC, RJCT or PDNG",
+            body = inline(Binary), content_type = "application/xml"),
+        (status = 400, description = "A pacs.002 that rejects the whole message",
+            body = inline(Binary), content_type = "application/xml"),
+    )
+)]
+pub(super) async fn resolve_message(
+    State(service): State<Arc<Service>>,
+    Query(_): Query<EmptyQuery>,
+    Extension(record): Extension<Arc<RequestRecord>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let report = settle_message(service, record, request, Ok, PreparedMessage::expire_transactions);
+    report.await.map(build_xml_response)
+}
+
+/// Submit an ISO 20022 message inside JSON and wait for its statuses
+///
+/// The JSON form of `POST /v1/iso20022`, with the same ids and outcomes.
+#[utoipa::path(
+    post, path = "/v1/messages", tag = "submit", request_body = MessageRequest,
+    responses((status = 200, description = "Check each status", body = MessageResult))
+)]
+pub(super) async fn submit_json_message(
+    State(service): State<Arc<Service>>,
+    Query(_): Query<EmptyQuery>,
+    Extension(record): Extension<Arc<RequestRecord>>,
+    request: Request,
+) -> Result<Json<MessageResult>, ApiError> {
+    let report = settle_message(service, record, request, extract_xml, |_| {});
+    Ok(Json(MessageResult::from(&report.await?)))
+}
+
+/// Get the final outcomes of an ISO 20022 message inside JSON, without paying
+///
+/// The JSON form of `POST /v1/iso20022/resolve`.
+#[utoipa::path(
+    post, path = "/v1/messages/resolve", tag = "submit", request_body = MessageRequest,
+    responses((status = 200, description = "Check each status", body = MessageResult))
+)]
+pub(super) async fn resolve_json_message(
+    State(service): State<Arc<Service>>,
+    Query(_): Query<EmptyQuery>,
+    Extension(record): Extension<Arc<RequestRecord>>,
+    request: Request,
+) -> Result<Json<MessageResult>, ApiError> {
+    let report =
+        settle_message(service, record, request, extract_xml, PreparedMessage::expire_transactions);
+    Ok(Json(MessageResult::from(&report.await?)))
+}
+
+fn extract_xml(body: Bytes) -> Result<Bytes, String> {
+    parse_json::<MessageRequest>(&body).map(|request| request.xml.into())
+}
+
+fn build_xml_response(report: StatusReport) -> Response {
+    let status = if report.statuses.is_ok() { StatusCode::OK } else { StatusCode::BAD_REQUEST };
+    (status, [(header::CONTENT_TYPE, "application/xml")], render_report(&report)).into_response()
+}
+
+async fn settle_message(
+    service: Arc<Service>,
+    record: Arc<RequestRecord>,
+    request: Request,
+    extract_message: fn(Bytes) -> Result<Bytes, String>,
+    adjust_message: fn(&mut PreparedMessage),
+) -> Result<StatusReport, ApiError> {
+    let (body, permit) = service.admission.read_body(request).await?;
+    let body = extract_message(body).map_err(ApiError::from_invalid_request)?;
+    let (member, bytes) = (service.client.get_member(), body.clone());
+    let prepare = move |configuration: &Configuration| {
+        let mut message = PreparedMessage::new(configuration, member, &bytes);
+        adjust_message(&mut message);
+        message
+    };
+    let configuration = service.get_configuration();
+    let message = prepare(&configuration);
+    let permits = service.admission.reserve_transfers(&message.list_transfers(), permit)?;
+    let settlement = async move {
+        let submission = service.settler.begin_submission();
+        let message = submission.confirm_message((configuration, message), &body, prepare).await;
+        let report = submission.settle_message(&message).await;
+        let submitted = report.statuses.iter().flatten().filter(|item| item.inquiry.is_none());
+        let statuses = submitted.map(|item| (item.status.clone(), item.is_already_settled()));
+        let refusal =
+            report.statuses.as_ref().err().map(|item| (Status::Rejected(item.clone()), false));
+        record.record_statuses(
+            report.original_id.clone().unwrap_or_default(),
+            statuses.chain(refusal),
+        );
+        report
+    };
+    Ok(run_detached(permits, settlement).await)
+}
+
+impl From<&StatusReport> for MessageResult {
+    fn from(report: &StatusReport) -> Self {
+        Self {
+            group_status: report.get_group_code(),
+            rejection: report.statuses.as_ref().err().map(RejectionView::from),
+            transactions: report.statuses.iter().flatten().map(TransactionResult::from).collect(),
+            xml: String::from_utf8_lossy(&render_report(report)).into(),
+        }
+    }
+}
+
+impl From<&TransactionStatus> for TransactionResult {
+    fn from(transaction: &TransactionStatus) -> Self {
+        let (location, rejection) = match &transaction.status {
+            Status::Settled { location, .. } | Status::Delivered { location } => {
+                (Some(*location), None)
+            }
+            Status::Rejected(rejection) => (None, Some(rejection.into())),
+            Status::Pending => (None, None),
+        };
+        Self {
+            id: transaction.transfer_id,
+            status: transaction.status.get_code(),
+            already_settled: transaction.is_already_settled(),
+            ledger_reference: location.map(format_ledger_reference),
+            rejection,
+            original: transaction.original.as_ref().map(Original::format_code),
+        }
+    }
+}
+
+impl From<&Rejection> for RejectionView {
+    fn from(rejection: &Rejection) -> Self {
+        Self { reason: rejection.reason.get_code(), detail: rejection.detail.clone() }
+    }
+}
