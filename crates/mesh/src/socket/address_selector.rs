@@ -2,7 +2,8 @@
 //!
 //! A link is dormant at both ends if either sends to an unreachable address. If both then changed
 //! their addresses, each could keep breaking the link for the other. So an address that has worked
-//! is kept for longer than the other end spends on an unreachable one.
+//! is kept for longer than the other end spends on an unreachable one. Without such an address, the
+//! two ends rotate at different rates, so that they cannot stay out of phase.
 
 use std::net::SocketAddr;
 
@@ -12,6 +13,8 @@ const HOLD_TIME_US: u64 = 4_000_000;
 
 #[derive(Default)]
 pub(super) struct AddressSelector {
+    /// True at exactly one end of a link. That end selects each address twice in a row.
+    is_slow: bool,
     current: Option<SocketAddr>,
     preferred: Option<SocketAddr>,
     selection_count: usize,
@@ -21,6 +24,10 @@ pub(super) struct AddressSelector {
 }
 
 impl AddressSelector {
+    pub fn new(is_slow: bool) -> Self {
+        Self { is_slow, ..Self::default() }
+    }
+
     pub fn record_link_state(&mut self, now_us: u64, is_working: bool) {
         if !is_working {
             self.failed_at_us = now_us;
@@ -38,7 +45,13 @@ impl AddressSelector {
             && now_us < self.renewed_at_us + HOLD_TIME_US
             && self.current.is_some_and(|current| addresses.contains(&current));
         if !is_kept {
-            self.current = Some(*addresses.get(self.selection_count % addresses.len().max(1))?);
+            let address_count = addresses.len().max(1);
+            // The slow period has one more step, which makes it coprime to the other end's.
+            let step = match self.is_slow {
+                true => self.selection_count % (2 * address_count + 1) / 2,
+                false => self.selection_count,
+            };
+            self.current = Some(*addresses.get(step % address_count)?);
             self.selection_count += 1;
             self.renewed_at_us = now_us;
         }
@@ -48,7 +61,7 @@ impl AddressSelector {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
+    use std::{collections::HashSet, ops::Range};
 
     use super::*;
 
@@ -78,13 +91,18 @@ mod tests {
         assert_eq!(select_ports(selector, 23..24, &[3]), [3]);
     }
 
-    /// See `journal/two-addresses-flap.md`.
     #[test]
-    #[should_panic(expected = "the two ends never use the working address together")]
-    fn known_issue_two_ends_without_a_preference_can_alternate_out_of_phase() {
-        let ports = select_ports(&mut AddressSelector::default(), 0..30, &[1, 2]);
-        let peer_ports = select_ports(&mut AddressSelector::default(), 1..30, &[1, 2]);
-        let has_match = ports[1..].iter().zip(&peer_ports).any(|pair| pair == (&2, &2));
-        assert!(has_match, "the two ends never use the working address together");
+    fn two_ends_without_a_preference_meet_at_every_pair_of_addresses() {
+        for (slow_count, fast_count) in [(2, 2), (2, 3), (3, 2), (3, 3), (4, 4)] {
+            let select_cycle = |is_slow, count| {
+                select_ports(&mut AddressSelector::new(is_slow), 0..60, &[1, 2, 3, 4][..count])
+            };
+            let (slow, fast) = (select_cycle(true, slow_count), select_cycle(false, fast_count));
+            for (slow_start, fast_start) in (0..9).flat_map(|x| (0..4).map(move |y| (x, y))) {
+                let pairs = slow[slow_start..].iter().zip(&fast[fast_start..]);
+                let pairs = HashSet::<_>::from_iter(pairs.take((2 * slow_count + 1) * fast_count));
+                assert_eq!(pairs.len(), slow_count * fast_count, "{slow_start} {fast_start}");
+            }
+        }
     }
 }

@@ -55,6 +55,7 @@ pub(super) struct Peer {
 
 impl Peer {
     pub fn new(
+        own_index: usize,
         index: usize,
         MeshPeer { address, public_key }: MeshPeer,
         cipher: PacketCipher,
@@ -71,7 +72,7 @@ impl Peer {
             lookup: None,
             lookup_error: None,
             next_lookup_us: 0,
-            selector: AddressSelector::default(),
+            selector: AddressSelector::new(own_index > index),
             next_warning_us: None,
         }
     }
