@@ -145,11 +145,14 @@ fn read_config_argument(pid: u32) -> Option<PathBuf> {
 /// Returns the directory on which `pid` holds a lock, unless that has been deleted.
 fn find_locked_directory(pid: u32) -> Option<fs::Metadata> {
     fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().find_map(|entry| {
-        let metadata =
-            fs::metadata(entry.path()).ok().filter(|it| it.is_dir() && it.nlink() > 0)?;
+        let read_metadata =
+            || fs::metadata(entry.path()).ok().filter(|it| it.is_dir() && it.nlink() > 0);
+        let inode = read_metadata()?.ino();
         let details =
             fs::read_to_string(format!("/proc/{pid}/fdinfo/{}", entry.file_name().display()));
-        details.ok()?.contains("FLOCK").then_some(metadata)
+        let is_locked = details.ok()?.contains("FLOCK");
+        // The process may have closed the descriptor, and reused its number for a locked file.
+        read_metadata().filter(|it| is_locked && it.ino() == inode)
     })
 }
 
