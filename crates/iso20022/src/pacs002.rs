@@ -18,6 +18,7 @@ const MAX_DETAIL_COUNT: usize = 3;
 /// Qualifies the status of a repeat whose content was not compared.
 pub const LOST_KEY_DETAIL: &str =
     "the key of the earlier payment is lost, so only its references and values were compared";
+const LOST_NOTICE_KEY_DETAIL: &str = "nothing was sent again; the key of the earlier notice is lost, so its content was not compared";
 
 const STATUS_CODES: [&str; 4] = ["ACSC", "ACTC", "PDNG", "RJCT"];
 
@@ -231,6 +232,9 @@ fn write_status(xml: &mut XmlWriter<impl Write>, transaction: &TransactionStatus
                 })?;
             }
             xml.write_text("FctvIntrBkSttlmDt/DtTm", &format_time(*time_ms))?;
+        }
+        Status::Delivered { .. } if transaction.is_content_unverified => {
+            xml.write_nested("StsRsnInf", |xml| write_detail(xml, LOST_NOTICE_KEY_DETAIL))?;
         }
         Status::Delivered { .. } => {}
         Status::Pending => {

@@ -36,26 +36,33 @@ impl PreparedNotice {
 
     /// Commits the notice at most once.
     pub async fn deliver_once(&self, ledger: &impl Ledger) -> Result<TransactionStatus, Rejection> {
-        match self.submit_notice(ledger).await.unwrap_or(Status::Pending) {
+        let result = self.submit_notice(ledger).await.unwrap_or(Ok(TransferResult::Unknown))?;
+        let is_content_unverified =
+            matches!(&result, TransferResult::Certified(entry) if entry.is_content_unverified());
+        match get_status(&result) {
             Status::Rejected(rejection) => Err(rejection),
             // With the payment's references, the status could be read as that of the payment.
-            status => {
-                Ok(TransactionStatus::new(References::default(), Some(self.transfer.id), status))
-            }
+            status => Ok(TransactionStatus {
+                is_content_unverified,
+                ..TransactionStatus::new(References::default(), Some(self.transfer.id), status)
+            }),
         }
     }
 
-    async fn submit_notice(&self, ledger: &impl Ledger) -> Result<Status, Unavailable> {
+    async fn submit_notice(
+        &self,
+        ledger: &impl Ledger,
+    ) -> Result<Result<TransferResult, Rejection>, Unavailable> {
         let result = match self.find_mismatch(ledger).await? {
             None => ledger.submit_transfer(self.transfer.clone()).await,
             Some(rejection) => {
                 match ledger.find_entry(ledger.get_member(), self.transfer.id, 0).await? {
                     Some(entry) => ledger.compare_entry(&self.transfer, entry).await,
-                    None => return Ok(Status::Rejected(rejection)),
+                    None => return Ok(Err(rejection)),
                 }
             }
         };
-        Ok(get_status(&match result {
+        Ok(Ok(match result {
             TransferResult::Conflict(entry) if self.is_legacy_copy(ledger, &entry).await? => {
                 TransferResult::Certified(entry)
             }
