@@ -4,6 +4,7 @@
 
 mod answers;
 mod examples;
+mod final_answers;
 mod fixture;
 mod ids;
 mod memory;

@@ -210,4 +210,8 @@ fn only_a_legacy_funding_marker_needs_no_approval() {
     ] {
         assert!(!has_authority(altered, BlockVersion::V3), "{altered:?}");
     }
+    bundle.authority.as_mut().unwrap().approvals.pop();
+    let bundle = Bundle { instructions: vec![marker, funding], submitted_at_ms: None, ..bundle };
+    let configuration = &network.genesis_configuration;
+    assert!(configuration.check_authority(&network.id, &bundle, BlockVersion::V3).is_err());
 }
