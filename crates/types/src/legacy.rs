@@ -17,13 +17,13 @@ impl Instruction {
 
     /// Returns whether this only reserves its id. It is addressed to the operator, which has no
     /// account, so it never settles.
-    pub fn is_alias(&self) -> bool {
+    fn is_alias(&self) -> bool {
         self.creditor == OPERATOR && self.amount == 0
     }
 
     /// Returns whether this is a *guard*: an alias that, if its id is in use, makes the ledger skip
     /// the instructions up to and including the next one that is no guard.
-    pub fn is_guard(&self) -> bool {
+    fn is_guard(&self) -> bool {
         self.is_alias() && self.currency == Self::NO_CURRENCY
     }
 
@@ -48,21 +48,6 @@ impl Entry {
             Outcome::InvalidAmount if is_notice => Role::Notice,
             _ => Role::Payment,
         }
-    }
-
-    /// Returns whether the role is [`Role::Notice`].
-    pub fn is_notice(&self) -> bool {
-        self.get_role() == Role::Notice
-    }
-
-    /// Returns whether this is a member's key, slot, marker or record.
-    pub fn is_record(&self) -> bool {
-        matches!(self.get_role(), Role::Key | Role::Marker) && self.debtor != OPERATOR
-    }
-
-    /// Returns whether the role is [`Role::Close`].
-    pub fn is_closed_id(&self) -> bool {
-        self.get_role() == Role::Close
     }
 }
 

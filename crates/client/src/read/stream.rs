@@ -114,7 +114,7 @@ impl TransferStream {
         self.filter = Box::new(filter);
     }
 
-    /// Makes the outgoing entries of a new stream include the member's [records](Entry::is_record).
+    /// Makes the outgoing entries of a new stream include the member's keys, slots and markers.
     pub fn with_records(self) -> Self {
         Self { include_records: true, ..self }
     }
