@@ -90,3 +90,9 @@ Batches from before a halt carry old readings, and new ones need two rounds. So 
 - The first version counted round numbers, and exempted validators that had skipped rounds. But such a validator can be the one that ends the halt. It now counts the rounds that it opens.
 
 A block that was proposed before the halt still settles late, and so does a Byzantine proposer's in the first rounds. Only a vote that reads a clock could prevent that.
+
+## Expiry times from before a reset
+
+A test reproduced that funding which was proposed with `--valid-hours 1` while ledger time was a day ahead stayed valid for 25 hours after the reset, and settled.
+`approve` now refuses a proposal whose header is below a decrease of ledger time. The ledger does not enforce that, because a bundle does not sign the time from which its expiry counts.
+For the same reason a transfer's default lifetime is not shortened. An explicit deadline is signed as it is given, so no reset moves it.

@@ -70,6 +70,12 @@ pub struct Slot {
 #[derive(Clone, Debug)]
 pub struct MarkerSet(pub(crate) NonZeroU64);
 
+impl From<NonZeroU64> for MarkerSet {
+    fn from(nonce: NonZeroU64) -> Self {
+        Self(nonce)
+    }
+}
+
 impl Default for MarkerSet {
     fn default() -> Self {
         Self(rand::random())

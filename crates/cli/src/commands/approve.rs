@@ -74,6 +74,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             count >= threshold.into(),
             "the operator keys have changed: {count} of the approvals still count, and {threshold} are needed"
         );
+        file.check_time_reset(&session).await?;
         file.check_spare_key(configuration)?;
         file.check_moved_validators(configuration)?;
         file.check_reopened_account(configuration)?;
@@ -82,5 +83,5 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             arguments.shares.check_shares(&session, activation).await?;
         }
     }
-    submit_action(&session, &file.proposed, arguments.receipt.as_deref()).await
+    submit_action(&session, &file.proposed, None, arguments.receipt.as_deref()).await
 }

@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, fmt, path::PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use pelham_client::{CertifiedEntry, ReadOptions};
-use pelham_crypto::{hash_value, signature::PublicKey};
+use pelham_crypto::hash_value;
 use pelham_types::{
-    CommitteeProof, Height, Network, OPERATOR, Operation, Outcome, TransferId, ValidatorAddresses,
-    ValidatorIndex, ValidatorInfo, ValidatorSet, ValidatorSetChange, input::parse_transfer_id,
+    CommitteeProof, Height, Network, Operation, Outcome, ValidatorAddresses, ValidatorIndex,
+    ValidatorInfo, ValidatorSet, ValidatorSetChange,
 };
 use serde::Serialize;
 
@@ -18,7 +18,7 @@ use super::{
 use crate::{
     exit::Exit,
     output::start_spinner,
-    proposal::{OperatorArguments, find_entry},
+    proposal::{CommandNonce, OperatorArguments},
     session::{ClientArguments, Session, convert_read_error},
 };
 
@@ -86,7 +86,10 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
     match action {
         Action::Show(client) => show_committee(&client.open_session().await?).await,
         Action::Change(arguments) => change_committee(&arguments).await,
-        Action::Activate(arguments) => activate_plan(&arguments, None).await,
+        Action::Activate(arguments) => {
+            let nonce = CommandNonce::from_digest(hash_value("pelham/committee-activate", &()));
+            activate_plan(&arguments, nonce, None).await
+        }
         Action::SetAddresses { index, addresses, operator } => {
             set_addresses(&operator, index, addresses.into()).await
         }
@@ -99,22 +102,20 @@ async fn set_addresses(
     addresses: ValidatorAddresses,
 ) -> anyhow::Result<Exit> {
     let session = operator.client.open_operator_session().await?;
+    let nonce = CommandNonce::from_digest(hash_value("pelham/set-addresses", &(index, &addresses)));
     let operation = get_validator(&session, index)
         .map(|it| Operation::SetValidatorAddresses { validator_key: it.validator_key, addresses });
-    let Some(entry) = operator.find_earlier_entry(&session).await? else {
-        return operator.run_operation(&session, operation?).await;
-    };
-    // The operation names the validator by its key, and the ledger keeps no earlier committees.
-    let (instruction, height) = (entry.get_entry().instruction, entry.get_header().height);
-    let boundary = session.get_configuration().committee.epoch.boundaries.last();
-    ensure!(
-        boundary.is_none_or(|block| block.round < height)
-            || operation.as_ref().is_ok_and(|it| it.matches_instruction(&instruction)),
-        "--id has the outcome {} at height {height}, but the committee has changed since, so it is \
-         unknown whether that action was this move; nothing was submitted; check `pelham committee show`",
-        entry.get_outcome().get_name()
-    );
-    operator.run_operation(&session, operation?).await
+    // The operation names the validator by its key, which a committee change may have replaced.
+    if let Some(entry) = operator.find_earlier_entry(&session).await?
+        && !operation
+            .as_ref()
+            .is_ok_and(|it| it.matches_instruction(&entry.get_entry().instruction))
+    {
+        let (description, is_repeat) =
+            (format!("move validator {index}"), nonce.matches_entry(&entry));
+        return operator.report_earlier_entry(&session, &entry, description, is_repeat);
+    }
+    operator.run_marked_operation(&session, operation?, Some(nonce)).await
 }
 
 async fn change_committee(arguments: &ChangeArguments) -> anyhow::Result<Exit> {
@@ -124,37 +125,32 @@ async fn change_committee(arguments: &ChangeArguments) -> anyhow::Result<Exit> {
         let plan = Operation::PlanCommittee(arguments.build_change(&session)?);
         return operator.run_operation(&session, plan).await;
     }
-    let plan_id = arguments.derive_plan_id(&session)?;
-    let was_planned = find_entry(&session, plan_id).await?.is_some();
+    let nonce = arguments.derive_nonce(&session)?;
     if let Some(entry) = operator.find_earlier_entry(&session).await? {
-        let has_same_plan = was_planned && !arguments.is_refuted(&session, &entry).await?;
-        return report_earlier_activation(&session, operator, &entry, has_same_plan).await;
+        return report_earlier_activation(&session, operator, &entry, nonce, false).await;
     }
-    // Another plan may have replaced that of an attempt whose resharing failed.
-    let plan_id = if was_planned { TransferId::now_v7() } else { plan_id };
     let change = arguments.build_change(&session)?;
     let plan = Operation::PlanCommittee(change.clone());
-    let height = operator.apply_first_operation(&session, plan_id, plan).await?;
-    activate_plan(&arguments.activation, Some((&change, height))).await
+    let height = operator.apply_first_operation(&session, plan).await?;
+    activate_plan(&arguments.activation, nonce, Some((&change, height))).await
 }
 
-/// Reports a conflict unless `has_same_plan` and `entry` has ended an epoch or was rejected.
+/// Reports a conflict unless `entry` has `nonce`, or has ended an epoch and `accepts_any_plan`.
 async fn report_earlier_activation(
     session: &Session,
     operator: &OperatorArguments,
     entry: &CertifiedEntry,
-    has_same_plan: bool,
+    nonce: CommandNonce,
+    accepts_any_plan: bool,
 ) -> anyhow::Result<Exit> {
     let min_height = entry.get_header().height;
     let epoch = fetch_committee(session, min_height).await?.committee.epoch.clone();
-    let boundary_index = epoch.boundaries.iter().position(|block| block.round == min_height);
-    let is_activation = match entry.get_outcome() {
-        Outcome::Applied => boundary_index.is_some(),
-        _ => entry.get_entry().instruction.creditor == OPERATOR,
-    };
+    let boundary_index = (epoch.boundaries.iter())
+        .position(|block| block.round == min_height && entry.get_outcome() == Outcome::Applied);
+    let is_repeat = nonce.matches_entry(entry) || accepts_any_plan && boundary_index.is_some();
     let description = boundary_index
         .map_or("start the next epoch".into(), |index| format!("start epoch {}", index + 1));
-    operator.report_earlier_entry(session, entry, description, has_same_plan && is_activation)
+    operator.report_earlier_entry(session, entry, description, is_repeat)
 }
 
 fn get_validator(session: &Session, index: ValidatorIndex) -> anyhow::Result<&ValidatorInfo> {
@@ -163,41 +159,15 @@ fn get_validator(session: &Session, index: ValidatorIndex) -> anyhow::Result<&Va
 }
 
 impl ChangeArguments {
-    /// Returns the key that each changed index is to have.
-    fn list_changed_keys(
-        &self,
-        session: &Session,
-    ) -> anyhow::Result<BTreeMap<ValidatorIndex, Option<PublicKey>>> {
-        let mut keys = BTreeMap::from_iter(self.remove.iter().map(|index| (*index, None)));
+    fn derive_nonce(&self, session: &Session) -> anyhow::Result<CommandNonce> {
+        let mut validators = BTreeMap::from_iter(self.remove.iter().map(|index| (*index, None)));
         for path in self.add.iter().chain(&self.replace) {
             let card = ValidatorCard::load(path, &session.network)?;
-            keys.insert(card.index, Some(card.validator_info.validator_key));
+            let ValidatorInfo { validator_key, addresses, .. } = card.validator_info;
+            validators.insert(card.index, Some((validator_key, addresses)));
         }
-        Ok(keys)
-    }
-
-    /// Returns whether `entry` has started the current epoch, and that epoch lacks this change.
-    async fn is_refuted(&self, session: &Session, entry: &CertifiedEntry) -> anyhow::Result<bool> {
-        let height = entry.get_header().height;
-        let epoch = fetch_committee(session, height).await?.committee.epoch.clone();
-        let validator_set = &epoch.validator_set;
-        let get_key = |index| validator_set.get_validator(index).map(|it| it.validator_key);
-        let has_change = self.byzantine_count.is_none_or(|it| it == validator_set.byzantine_count)
-            && self.silenced_count.is_none_or(|it| it == validator_set.silenced_count)
-            && self.list_changed_keys(session)?.iter().all(|(index, key)| get_key(*index) == *key);
-        Ok(epoch.boundaries.last().is_some_and(|block| block.round == height) && !has_change)
-    }
-
-    /// Returns an id that depends on `--id` and on the change, so that a repeat can be recognized.
-    fn derive_plan_id(&self, session: &Session) -> anyhow::Result<TransferId> {
-        let Some(reference) = &self.activation.operator.id else { return Ok(TransferId::now_v7()) };
-        let change = (
-            parse_transfer_id(reference)?.as_u128(),
-            self.list_changed_keys(session)?,
-            self.byzantine_count,
-            self.silenced_count,
-        );
-        Ok(parse_transfer_id(&format!("plan-{}", hash_value("pelham/committee-change", &change)))?)
+        let change = (validators, self.byzantine_count, self.silenced_count);
+        Ok(CommandNonce::from_digest(hash_value("pelham/committee-change", &change)))
     }
 
     fn build_change(&self, session: &Session) -> anyhow::Result<ValidatorSetChange> {
@@ -239,13 +209,14 @@ impl ChangeArguments {
 /// Activates the ledger's plan, unless it differs from `own_plan`: a change and its height.
 async fn activate_plan(
     arguments: &ActivateArguments,
+    nonce: CommandNonce,
     own_plan: Option<(&ValidatorSetChange, Height)>,
 ) -> anyhow::Result<Exit> {
     let mut session = arguments.operator.client.open_operator_session().await?;
     arguments.operator.check_options(&session)?;
     if let Some(entry) = arguments.operator.find_earlier_entry(&session).await? {
-        let has_same_plan = own_plan.is_none();
-        return report_earlier_activation(&session, &arguments.operator, &entry, has_same_plan)
+        let (operator, accepts_any_plan) = (&arguments.operator, own_plan.is_none());
+        return report_earlier_activation(&session, operator, &entry, nonce, accepts_any_plan)
             .await;
     }
     // The validators that answer first may not have executed a plan that was just certified.
@@ -277,7 +248,8 @@ async fn activate_plan(
         );
     }
     arguments.shares.check_shares(&session, &activation).await?;
-    arguments.operator.run_operation(&session, Operation::ActivateCommittee(activation)).await
+    let operation = Operation::ActivateCommittee(activation);
+    arguments.operator.run_marked_operation(&session, operation, Some(nonce)).await
 }
 
 async fn show_committee(session: &Session) -> anyhow::Result<Exit> {

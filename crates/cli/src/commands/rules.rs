@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
+use pelham_crypto::hash_value;
 use pelham_types::{Operation, RuleActivation, RuleVersion, ValidatorIndex};
 
 use super::share_check::create_committee_client;
 use crate::{
     exit::Exit,
     output::{print_note, start_spinner},
-    proposal::OperatorArguments,
+    proposal::{CommandNonce, OperatorArguments},
     session::Session,
 };
 
@@ -38,8 +39,15 @@ pub async fn run(Action::Activate(arguments): Action) -> anyhow::Result<Exit> {
     let operator = &arguments.operator;
     let session = operator.client.open_operator_session().await?;
     operator.check_options(&session)?;
-    let activation = collect_readiness(&session, &arguments).await?;
-    operator.run_operation(&session, Operation::ActivateRules(activation)).await
+    let rule_version = arguments.rule_version;
+    let nonce = CommandNonce::from_digest(hash_value("pelham/rules-activate", &rule_version));
+    if let Some(entry) = operator.find_earlier_entry(&session).await? {
+        let description = format!("activate rule version {rule_version}");
+        let is_repeat = nonce.matches_entry(&entry);
+        return operator.report_earlier_entry(&session, &entry, description, is_repeat);
+    }
+    let operation = Operation::ActivateRules(collect_readiness(&session, &arguments).await?);
+    operator.run_marked_operation(&session, operation, Some(nonce)).await
 }
 
 /// Fails unless the ledger would accept the result.

@@ -130,6 +130,23 @@ impl ProposalFile {
         Ok(())
     }
 
+    /// Fails if a reset has lowered ledger time since the proposal, whose expiry time counts from the
+    /// discarded time, and so is later than `--valid-hours` allowed.
+    pub async fn check_time_reset(&self, session: &Session) -> anyhow::Result<()> {
+        let proposal_height = self.certified.proof.header.height;
+        let options = ReadOptions { validator: None, min_height: proposal_height };
+        let current = session.client.fetch_configuration(options).await;
+        let rules = current.map_err(convert_read_error)?.state_proof.state.rules;
+        let decrease_height = rules.and_then(|it| it.time_decrease_heights.last().copied());
+        ensure!(
+            decrease_height.is_none_or(|height| height <= proposal_height),
+            "ledger time was reset after this proposal, so its expiry time {} counts from a wrong \
+             time; nothing was submitted; propose the action again",
+            format_time(self.proposed.expires_at_ms)
+        );
+        Ok(())
+    }
+
     /// Fails if the action leaves no spare operator key under the ledger's `configuration`, although
     /// the file's older one, from which the approvers' display comes, does not show that.
     pub fn check_spare_key(&self, configuration: &Configuration) -> anyhow::Result<()> {

@@ -4,7 +4,7 @@ mod addresses;
 mod description;
 mod file;
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, num::NonZeroU64, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
 use pelham_client::{
@@ -12,8 +12,8 @@ use pelham_client::{
 };
 use pelham_config::get_parent_directory;
 use pelham_types::{
-    AccountStatus, Action, Height, Instruction, OPERATOR, Operation, OperationContext, Outcome,
-    ProposedAction, Receipt, Role, TransferId, input::parse_transfer_id,
+    AccountStatus, Action, Digest, Height, Instruction, OPERATOR, Operation, OperationContext,
+    Outcome, ProposedAction, Receipt, Role, TransferId, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -59,6 +59,23 @@ pub struct ProposalArguments {
     valid_hours: u64,
 }
 
+/// Identifies a command whose operation depends on the ledger's state, so that a repeat cannot rebuild
+/// it. The operation's entry has this hash of the command's arguments as its nonce.
+#[derive(Clone, Copy)]
+pub struct CommandNonce(NonZeroU64);
+
+impl CommandNonce {
+    pub fn from_digest(Digest(bytes): Digest) -> Self {
+        let prefix = u64::from_le_bytes(std::array::from_fn(|index| bytes[index]));
+        Self(NonZeroU64::new(prefix).unwrap_or(NonZeroU64::MAX))
+    }
+
+    /// Returns whether a command with the same arguments has made `entry`.
+    pub fn matches_entry(self, entry: &CertifiedEntry) -> bool {
+        entry.get_entry().instruction.nonce == Some(self.0)
+    }
+}
+
 /// The result of a change.
 #[derive(Serialize)]
 struct ChangeReport {
@@ -90,13 +107,23 @@ impl OperatorArguments {
         session: &Session,
         operation: Operation,
     ) -> anyhow::Result<Exit> {
+        self.run_marked_operation(session, operation, None).await
+    }
+
+    /// Like [`Self::run_operation`], with `nonce` in place of a random one.
+    pub async fn run_marked_operation(
+        &self,
+        session: &Session,
+        operation: Operation,
+        nonce: Option<CommandNonce>,
+    ) -> anyhow::Result<Exit> {
         let reference = self.id.clone().unwrap_or_else(|| TransferId::now_v7().to_string());
         let action = Action::Change(operation);
         if self.proposal.save_if_requested(session, &reference, &action).await? {
             return Ok(Exit::Success);
         }
         let proposed = build_immediate_action(session, reference, action).await?;
-        submit_action(session, &proposed, self.receipt.as_deref()).await
+        submit_action(session, &proposed, nonce, self.receipt.as_deref()).await
     }
 
     /// Returns the entry of `--id`, if that has an outcome and no proposal is requested.
@@ -151,12 +178,12 @@ impl OperatorArguments {
     pub async fn apply_first_operation(
         &self,
         session: &Session,
-        id: TransferId,
         operation: Operation,
     ) -> anyhow::Result<Height> {
         self.check_options(session)?;
+        let reference = TransferId::now_v7().to_string();
         let proposed =
-            build_immediate_action(session, id.to_string(), Action::Change(operation)).await?;
+            build_immediate_action(session, reference, Action::Change(operation)).await?;
         check_action(session, &proposed).await?;
         match session.client.submit_action(&proposed).await {
             TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Applied => {
@@ -223,6 +250,9 @@ impl ProposalArguments {
     ) -> anyhow::Result<bool> {
         self.check_options(session)?;
         let Some(path) = &self.file else { return Ok(false) };
+        // Read before the time, so that `approve` detects each reset that follows that time.
+        let certified = session.client.fetch_configuration(ReadOptions::default()).await;
+        let certified = certified.map_err(convert_read_error)?;
         let proposed = ProposedAction {
             reference: reference.into(),
             expires_at_ms: get_time_ms(session).await? + self.valid_hours * 3_600_000,
@@ -230,9 +260,7 @@ impl ProposalArguments {
             approvals: Vec::new(),
         };
         check_action(session, &proposed).await?;
-        let certified = session.client.fetch_configuration(ReadOptions::default()).await;
-        let mut file =
-            ProposalFile::new(&session.network, proposed, certified.map_err(convert_read_error)?);
+        let mut file = ProposalFile::new(&session.network, proposed, certified);
         file.check_expiry()?;
         file.add_approval(&session.keys)?;
         file.save(path)?;
@@ -245,6 +273,7 @@ impl ProposalArguments {
 pub async fn submit_action(
     session: &Session,
     proposed: &ProposedAction,
+    nonce: Option<CommandNonce>,
     receipt_file: Option<&std::path::Path>,
 ) -> anyhow::Result<Exit> {
     receipt_file.map(files::check_writable).transpose()?;
@@ -253,7 +282,7 @@ pub async fn submit_action(
     let id = proposed.to_instruction().id;
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
     let (result, is_already_settled) = tokio::select! {
-        result = submit_and_classify(session, proposed, has_outcome) => result,
+        result = submit_and_classify(session, proposed, nonce, has_outcome) => result,
         () = wait_for_termination() => (TransferResult::Unknown, false),
     };
     drop(spinner);
@@ -268,8 +297,9 @@ pub async fn submit_action(
             (report.outcome, report.height) =
                 (entry.get_outcome().get_name(), Some(entry.get_header().height));
             exit = Exit::from_success(entry.get_outcome() == Outcome::Applied);
-            let receipt =
-                Receipt { operation: Some(operation.clone().into()), ..entry.to_receipt() };
+            let is_committed = operation.matches_instruction(&entry.get_entry().instruction);
+            let operation = is_committed.then(|| operation.clone().into());
+            let receipt = Receipt { operation, ..entry.to_receipt() };
             saved = receipt_file.map(|path| files::write_receipt(path, &receipt));
         }
         TransferResult::Conflict(_) => (report.outcome, exit) = ("conflict", Exit::Rejected),
@@ -295,11 +325,20 @@ pub async fn submit_action(
 async fn submit_and_classify(
     session: &Session,
     proposed: &ProposedAction,
+    nonce: Option<CommandNonce>,
     has_outcome: bool,
 ) -> (TransferResult, bool) {
-    let markers = MarkerSet::default();
+    let markers = nonce.map_or_else(MarkerSet::default, |nonce| nonce.0.into());
     let result = session.client.submit_marked_action(proposed, &markers).await;
-    let Action::Fund { .. } = proposed.action else { return (result, false) };
+    let Action::Fund { .. } = proposed.action else {
+        return match result {
+            // An earlier run of this command had its operation in flight.
+            TransferResult::Conflict(entry) if entry.is_own() => {
+                (TransferResult::Certified(entry), false)
+            }
+            result => (result, false),
+        };
+    };
     let result = match accept_encrypted_reference(proposed, result) {
         // A closed id is no other funding.
         TransferResult::Conflict(entry) if entry.get_entry().get_role() == Role::Close => {
@@ -375,7 +414,7 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
     addresses::check_addresses(session, operation)?;
     let balances = client.get_balances(None, options).await.map_err(convert_read_error)?;
     let context = OperationContext {
-        block_digest: pelham_types::Digest::ZERO,
+        block_digest: Digest::ZERO,
         block_version: pelham_types::BlockVersion::CURRENT,
         network_id: session.network.id,
         height: balances.proof.header.height + 1,

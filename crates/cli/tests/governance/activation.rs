@@ -104,6 +104,9 @@ fn repeated_change_is_a_conflict_if_its_id_has_activated_another_plan() {
     test.apply_change("approve other.json");
     test.apply_change("committee activate --id decision");
     assert_eq!(test.run_json("cluster/operator", change, 1)["outcome"], "conflict");
+    test.wait_for_epoch(0..6, 1);
+    test.apply_change("committee change");
+    assert_eq!(test.run_json("cluster/operator", change, 1)["outcome"], "conflict");
 }
 
 #[test]

@@ -33,13 +33,7 @@ pub fn run_restart_step(test: &TestCluster, index: u16, options: &str) -> Comman
 #[test]
 fn clients_and_empty_disks_start_after_all_validator_keys_are_rotated() {
     let mut test = TestCluster::start();
-    for index in 0..6 {
-        let config = format!("--config cluster/members/{index}/validator.toml");
-        test.run_command(&format!("validator rotate-keys {config} --card {index}.json"))
-            .expect_exit(0);
-        test.apply_change(&format!("committee change --replace {index}.json"));
-        test.wait_for_epoch(0..6, index + 1);
-    }
+    test.rotate_all_validator_keys();
     assert_eq!(test.pay_one_euro(0, 1), "settled");
 
     test.kill_validators([0]);

@@ -123,13 +123,7 @@ fn a_replaced_key_is_found_after_every_validator_has_rotated_its_keys() {
     test.apply_change("member revoke-key --member 2");
     let key = test.run_as(0, "key generate").expect_exit(0).stdout;
     test.apply_change(&format!("member replace-key --member 0 --key {key}"));
-    for index in 0..6 {
-        let config = format!("--config cluster/members/{index}/validator.toml");
-        test.run_command(&format!("validator rotate-keys {config} --card {index}.json"))
-            .expect_exit(0);
-        test.apply_change(&format!("committee change --replace {index}.json"));
-        test.wait_for_epoch(0..6, index + 1);
-    }
+    test.rotate_all_validator_keys();
     assert_eq!(test.pay_one_euro(0, 1), "settled");
     test.run_as(2, "balance --timeout 30").expect_error(2, KEY_REFUSED);
 }

@@ -83,6 +83,17 @@ impl TestCluster {
         );
     }
 
+    /// Rotates the keys of one validator in each of six committee changes.
+    fn rotate_all_validator_keys(&self) {
+        for index in 0..6 {
+            let config = format!("--config cluster/members/{index}/validator.toml");
+            self.run_command(&format!("validator rotate-keys {config} --card {index}.json"))
+                .expect_exit(0);
+            self.apply_change(&format!("committee change --replace {index}.json"));
+            self.wait_for_epoch(0..6, index + 1);
+        }
+    }
+
     /// Stops all validators, and returns the audit report of validator `index`.
     fn stop_and_audit(&mut self, index: u16) -> Value {
         self.kill_validators(0..6);

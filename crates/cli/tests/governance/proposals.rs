@@ -206,7 +206,9 @@ fn repeated_move_is_no_conflict_after_its_validator_has_left() {
     test.kill_validators([5]);
     let height = &test.apply_change(change)["height"];
     test.apply_change("committee change --remove 5 --byzantine-count 0");
-    test.run_as(OPERATOR, change).expect_error(2, &format!("applied at height {height}"));
+    assert_eq!(&test.apply_change(change)["height"], height);
+    let other = change.replace("127.0.0.1:2", "127.0.0.1:3");
+    assert_eq!(test.run_json("cluster/operator", &other, 1)["outcome"], "conflict");
 }
 
 #[test]

@@ -95,13 +95,16 @@ fn the_rule_version_rises_under_load_without_a_gap() {
         test.run_as(OPERATOR, &activate)
             .expect_error(1, "n - k = 5 must be; validators [4, 5] lack");
         upgrade_validator(&mut test, 4);
-        test.apply_change(&activate);
+        let height = test.apply_change(&format!("{activate} --id decision"))["height"].take();
 
         assert_eq!(test.take_validator(5).wait_for_exit(TIMEOUT).unwrap().code(), Some(2));
         let log = fs::read_to_string(test.cluster.get_log_file(ValidatorIndex(5))).unwrap();
         assert!(log.contains("upgrade required"), "{log}");
         upgrade_validator(&mut test, 5);
         test.run_as(OPERATOR, &activate).expect_error(1, "is not above the active version");
+        assert_eq!(test.apply_change(&format!("{activate} --id decision"))["height"], height);
+        let other = format!("rules activate --rule-version {} --id decision", next_version + 1);
+        assert_eq!(test.run_json("cluster/operator", &other, 1)["outcome"], "conflict");
         drop(stop_guard);
         load.join().unwrap()
     });

@@ -92,6 +92,12 @@ fn operators_undo_a_step_of_all_clocks_and_statements_have_each_payment_once() {
     let future = format_time(middle_ms + DAY_MS / 2);
     test.run_as(0, &format!("statement --to-time {future}")).expect_error(2, "ahead of the local");
 
+    let propose_funding = |path: &str| {
+        let funding = "fund --member 2 --amount 1 --currency EUR --valid-hours 1";
+        test.run_as(OPERATOR.0, &format!("{funding} --id {path} --proposal {path}")).expect_exit(0);
+    };
+    propose_funding("before-reset.json");
+
     write_clock_offset(&offset_path, "+0");
     for index in 0..6 {
         wait_for_metric(&test, index, "pelham_held_clock_step_seconds", -86_400.0);
@@ -102,6 +108,10 @@ fn operators_undo_a_step_of_all_clocks_and_statements_have_each_payment_once() {
     assert_eq!(pay_with_deadline(&test, 4, 0), "settled");
     assert_eq!(list_debits(&test, start_ms..middle_ms), ["1.00"]);
     assert_eq!(list_debits(&test, middle_ms..get_unix_time_ms()), ["3.00", "4.00"]);
+    // It would be valid for 25 hours.
+    test.run_as(OPERATOR.0, "approve before-reset.json").expect_error(2, "ledger time was reset");
+    propose_funding("after-reset.json");
+    test.run_as(OPERATOR.0, "approve after-reset.json").expect_exit(0);
 }
 
 #[test]
