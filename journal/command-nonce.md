@@ -1,6 +1,6 @@
 # Recognizing a repeated command
 
-Supersedes the derived plan id of `committee change`, and the `unknown` answer of `committee set-addresses`.
+Supersedes the rule for `committee set-addresses` in `repeated-operator-commands.md`, and the plan id of `committee change`.
 
 **Problem.** An entry has only its operation's digest, and three commands cannot rebuild their operations: an activation contains a resharing's result or the
 validators' signatures, and a move names a key that a committee change replaces. Each had its own inference, and tests reproduced two wrong answers:

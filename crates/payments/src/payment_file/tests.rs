@@ -403,6 +403,11 @@ fn a_total_or_a_comment_is_no_payment_with_any_options() {
         (format!("{rows}GRAND-TOTAL,2,999,EUR\n"), "line 4: the row looks like a total"),
         (format!("{rows}RUN-9,2,350.50,EUR\n"), "line 4: the row looks like a total"),
         (format!("{rows}Razem,BKABZZ00,350.50,EUR\n"), "line 4: the row looks like a total"),
+        (
+            format!("{rows}Razem,BKABZZ00,350.50,EUR\nINV-3,1,5,EUR\n"),
+            "line 4: the row looks like a total",
+        ),
+        (format!("{rows}9,2,350.50,EUR\n"), "line 4: the row looks like a total"),
         (format!("H,2,350.50,EUR\n{rows}"), "line 2: the row looks like a total"),
         ("A-1,1,5,EUR\nTOTAL-2027-01,1,5,EUR\n".into(), "line 3: the row looks like a total"),
         (format!("{rows},,350.50,\n"), "line 4: id is empty"),
@@ -415,6 +420,8 @@ fn a_total_or_a_comment_is_no_payment_with_any_options() {
         }
     }
     assert_eq!(list_payments(format!("{HEADER}TOTAL-1,1,5,EUR\nTOTAL-2,1,5,EUR\n")).len(), 2);
+    let message = check_bytes(format!("{HEADER}{rows}//INV-4,1,5,EUR\n"), false).unwrap_err();
+    assert!(message.contains("line 4: the row looks commented out"), "{message}");
     assert!(get_error(format!("note,{HEADER}#rent,A,1,5,EUR\n")).contains("commented out"));
     for row in ["INV-3,BKABZZ00,350.50,EUR", "TOTAL-7,BKABZZ00,5,EUR", "rent,2,5,EUR"] {
         assert_eq!(list_payments(format!("{HEADER}{rows}{row}\n")).len(), 3, "{row}");
