@@ -42,7 +42,7 @@ pub struct Transfer {
     /// `Transfer`, `Return`, `Notice`, `Marker` or `Close`.
     pub kind: Kind,
     /// Further ids that a payment uses up if it settles. If one is in use, the client closes `id` as
-    /// a duplicate. Together with `slot`, at most [`MAX_GROUP_KEYS`].
+    /// a duplicate. Together with `slot`, at most [`pelham_types::MAX_GROUP_KEYS`].
     pub keys: Vec<TransferId>,
     /// The position of a return among those of its original.
     pub slot: Option<Slot>,
