@@ -18,7 +18,6 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 use super::{
     poller::{Registry, SocketId},
-    source_port::SourcePort,
     sources::Sources,
 };
 
@@ -92,14 +91,6 @@ impl UdpPort {
         Ok(socket)
     }
 
-    /// Opens a socket that only sends, from a port that the kernel chooses.
-    pub(super) fn open_ephemeral_socket(&self) -> io::Result<UdpSocket> {
-        let socket = create_socket(self.local_address)?;
-        socket.set_recv_buffer_size(0)?;
-        socket.bind(&SocketAddr::new(self.local_address.ip(), 0).into())?;
-        Ok(socket.into())
-    }
-
     /// Reads one datagram from `socket`, or several that the kernel has coalesced. Returns their
     /// length and path, or `None` if there is no input.
     pub(super) fn receive_batch(
@@ -131,22 +122,17 @@ impl UdpPort {
     }
 }
 
-fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+fn bind_socket(address: SocketAddr, reports_destination: bool) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    socket.set_reuse_port(true)?;
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
     }
-    if setsockopt(&socket, sockopt::SndBufForce, &SOCKET_BUFFER_BYTES).is_err() {
-        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    }
-    Ok(socket)
-}
-
-fn bind_socket(address: SocketAddr, reports_destination: bool) -> io::Result<UdpSocket> {
-    let socket = create_socket(address)?;
-    socket.set_reuse_port(true)?;
     if setsockopt(&socket, sockopt::RcvBufForce, &SOCKET_BUFFER_BYTES).is_err() {
         socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    }
+    if setsockopt(&socket, sockopt::SndBufForce, &SOCKET_BUFFER_BYTES).is_err() {
+        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
     }
     if let Err(error) = setsockopt(&socket, sockopt::UdpGroSegment, &true) {
         tracing::debug!(%error, "UDP receive offload is unavailable");
@@ -190,18 +176,12 @@ fn receive_with_destination(
 pub(super) struct UdpRoute {
     pub(super) destination: SocketAddr,
     pub(super) sources: Sources,
-    pub(super) source_port: SourcePort,
     max_datagram_bytes: usize,
 }
 
 impl UdpRoute {
     pub(super) fn new(port: &UdpPort, destination: SocketAddr, sources: Sources) -> Self {
-        Self {
-            destination,
-            sources,
-            source_port: SourcePort::default(),
-            max_datagram_bytes: port.query_datagram_bytes(destination),
-        }
+        Self { destination, sources, max_datagram_bytes: port.query_datagram_bytes(destination) }
     }
 
     pub(super) fn get_max_datagram_bytes(&self) -> usize {
@@ -233,27 +213,24 @@ impl UdpRoute {
         }
     }
 
-    /// Sends from each port that is in use. Returns the result of the listening port, if that is one.
     fn send_segments(
         &self,
         port: &UdpPort,
         batch: &[u8],
         datagram_bytes: usize,
-    ) -> nix::Result<()> {
+    ) -> nix::Result<usize> {
         let dedicated_socket = self.sources.configured.dedicated_socket.as_ref();
+        let descriptor = dedicated_socket.unwrap_or(&port.socket).as_raw_fd();
         let segment_bytes = datagram_bytes as u16;
         let control = (batch.len() > datagram_bytes)
             .then_some(ControlMessage::UdpGsoSegments(&segment_bytes));
         let destination = SockaddrStorage::from(self.destination);
-        let send_from = |socket: &UdpSocket| {
-            let (slices, flags) = ([IoSlice::new(batch)], MsgFlags::empty());
-            sendmsg(socket.as_raw_fd(), &slices, control.as_slice(), flags, Some(&destination))
-                .map(drop)
-        };
-        let result = self.source_port.ephemeral_socket.as_ref().map_or(Ok(()), send_from);
-        match self.source_port.is_listening_port_used() {
-            true => send_from(dedicated_socket.unwrap_or(&port.socket)),
-            false => result,
-        }
+        sendmsg(
+            descriptor,
+            &[IoSlice::new(batch)],
+            control.as_slice(),
+            MsgFlags::empty(),
+            Some(&destination),
+        )
     }
 }

@@ -2,7 +2,6 @@
 #![allow(clippy::unwrap_used)]
 
 use std::{
-    collections::HashMap,
     io,
     net::{Ipv4Addr, SocketAddr, UdpSocket},
     sync::{Arc, Mutex, mpsc},
@@ -326,32 +325,42 @@ fn repeatedly_paused_node_reads_only_recent_packets_and_gets_the_others_again() 
 }
 
 #[test]
-fn link_recovers_when_a_peer_behind_a_nat_gets_a_new_inner_address() {
+fn link_stays_up_after_a_cut_off_behind_a_firewall_that_filters_source_ports() {
     let peers = create_peers(2);
-    let nat = UdpSocket::bind(&peers[1].address).unwrap();
-    nat.set_nonblocking(true).unwrap();
-    let (mut flows, mut buffer) = (HashMap::new(), vec![0; 1 << 16]);
+    let (firewall, inner_address) =
+        (UdpSocket::bind(&peers[1].address).unwrap(), find_free_address());
+    firewall.set_nonblocking(true).unwrap();
+    let (admitted_source, mut buffer) = (peers[0].address.parse().unwrap(), vec![0; 1 << 16]);
     let mut nodes = start_nodes(&peers, 1);
-    for message in [b"first", b"later"] {
-        let inner_address = find_free_address();
-        let listen_address = inner_address.to_string();
-        nodes.truncate(1);
-        nodes.push(start_node(MeshConfig { listen_address, ..create_config(1, &peers) }));
-        // The second message of each direction is published once the link has recovered.
-        for message in [&message[..], &message[1..]] {
-            publish_message(&mut nodes[0], 1, message);
-            publish_message(&mut nodes[1], 0, message);
-            poll_until(&mut nodes, |nodes| {
-                // Each flow keeps the inner address of its first packet.
-                while let Ok((length, source)) = nat.recv_from(&mut buffer) {
-                    let destination = *flows.entry(source).or_insert(inner_address);
-                    nat.send_to(&buffer[..length], destination).unwrap();
-                }
-                let status =
-                    nodes[0].mesh.endpoint.get_link_status(nodes[0].mesh.read_clock_us(), 1);
-                !status.is_dormant
-                    && nodes.iter().all(|node| node.messages.iter().any(|(_, it)| it == message))
-            });
+    let listen_address = inner_address.to_string();
+    nodes.push(start_node(MeshConfig { listen_address, ..create_config(1, &peers) }));
+    let mut forward_packets = |is_cut_off: bool| {
+        while let Ok((length, source)) = firewall.recv_from(&mut buffer) {
+            if !is_cut_off && source == admitted_source {
+                firewall.send_to(&buffer[..length], inner_address).unwrap();
+            }
         }
+    };
+    let is_dormant = |nodes: &[Node]| {
+        let mesh = &nodes[0].mesh;
+        mesh.endpoint.get_link_status(mesh.read_clock_us(), 1).is_dormant
+    };
+    // Each row is whether the link is cut off, and for how long its expected state must last.
+    for (is_cut_off, duration_ms) in [(false, 0), (true, 1000), (false, 1000)] {
+        poll_until(&mut nodes, |nodes| {
+            forward_packets(is_cut_off);
+            is_dormant(nodes) == is_cut_off
+        });
+        let started_at = Instant::now();
+        poll_until(&mut nodes, |_| {
+            forward_packets(is_cut_off);
+            started_at.elapsed().as_millis() >= duration_ms
+        });
     }
+    publish_message(&mut nodes[0], 1, b"after");
+    poll_until(&mut nodes, |nodes| {
+        forward_packets(false);
+        assert!(!is_dormant(nodes), "the link is dormant again without a cut-off");
+        nodes[1].messages.contains(&(0, b"after".to_vec()))
+    });
 }
