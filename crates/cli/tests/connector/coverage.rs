@@ -8,12 +8,12 @@ use crate::{
 };
 
 #[test]
-fn a_check_fails_if_the_files_together_exceed_a_balance() {
+fn a_check_reports_that_the_files_together_exceed_a_balance() {
     let cluster = TestCluster::start();
     let first = format!("{HEADER}PAY-1,1,1000000,EUR\nPAY-2,1,5,USD\n");
     write_files(&cluster, &[("a.csv", &first), ("b.csv", &format!("{HEADER}PAY-3,1,0.01,EUR\n"))]);
     cluster.run_as(0, "submit a.csv --check").expect_exit(0);
-    let report = cluster.run_as(0, "submit a.csv b.csv --check --json").expect_json(1);
+    let report = cluster.run_as(0, "submit a.csv b.csv --check --json").expect_json(0);
     let expected = json!([
         {"currency": "EUR", "total": "1000000.01", "balance": "1000000.00", "shortfall": "0.01"},
         {"currency": "USD", "total": "5.00", "balance": "1000000.00"},
@@ -21,6 +21,16 @@ fn a_check_fails_if_the_files_together_exceed_a_balance() {
     assert_eq!(report["coverage"], expected);
 
     cluster.run_as(0, "transfer --to 1 --amount 2 --currency EUR").expect_exit(0);
-    let result = cluster.run_as(0, "submit a.csv --check").expect_exit(1);
+    let result = cluster.run_as(0, "submit a.csv --check").expect_exit(0);
     assert!(result.stdout.contains("exceeds the balance of 999998.00 by 2.00"), "{result:?}");
+}
+
+#[test]
+fn a_check_passes_before_the_rerun_of_a_partly_paid_file() {
+    let cluster = TestCluster::start();
+    let first = format!("{HEADER}PAY-1,1,900000,EUR\n");
+    write_files(&cluster, &[("a.csv", &first), ("b.csv", &format!("{first}PAY-2,1,5,EUR\n"))]);
+    for command in ["submit a.csv", "submit b.csv --check", "submit b.csv"] {
+        cluster.run_as(0, command).expect_exit(0);
+    }
 }

@@ -1,4 +1,6 @@
 //! The comparison of the files' totals with the member's balances, for `--check`.
+//!
+//! It changes no exit code: a total includes settled payments, and funds can arrive before the submission.
 
 use std::fmt;
 
@@ -45,12 +47,6 @@ pub async fn compare_with_balances(
     };
     let balances = certified.list_balances(configuration, session.member);
     Ok(configuration.currencies.iter().zip(balances).filter_map(compare).collect())
-}
-
-impl Coverage {
-    pub fn is_sufficient(&self) -> bool {
-        self.shortfall.is_none()
-    }
 }
 
 impl fmt::Display for Coverage {

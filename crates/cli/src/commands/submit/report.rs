@@ -73,9 +73,8 @@ impl Report {
     /// Prints the report, and returns its exit code.
     pub fn print_report(&self, output: Output) -> anyhow::Result<Exit> {
         output.print_value(self)?;
-        let is_covered = self.coverage.iter().flatten().all(Coverage::is_sufficient);
         Ok(match self.counts.unknown_count {
-            0 => Exit::from_success(self.counts.rejected_count == 0 && is_covered),
+            0 => Exit::from_success(self.counts.rejected_count == 0),
             _ => Exit::Unknown,
         })
     }
