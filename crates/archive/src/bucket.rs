@@ -106,10 +106,13 @@ impl Bucket {
 }
 
 /// Trusts no certificate for an `http://` endpoint, and only those of a bundle if one is named. So
-/// neither needs the system's CA store. A later variable of `environment` overrides an earlier one.
+/// neither needs the system's CA store. A later variable of `environment` overrides an earlier one,
+/// and an empty one counts as unset.
 fn build_client_options(environment: &[(String, String)]) -> Result<ClientOptions, String> {
     let find_variable = |names: &[&str]| {
-        names.iter().find_map(|name| environment.iter().rfind(|(key, _)| key == name))
+        let mut variables =
+            names.iter().filter_map(|name| environment.iter().rfind(|(key, _)| key == name));
+        variables.find(|(_, value)| !value.is_empty())
     };
     // `RemoteBackend` gives each request its own timeout.
     let options = ClientOptions::new().with_timeout_disabled();

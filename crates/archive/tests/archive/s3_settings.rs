@@ -83,7 +83,11 @@ fn bundle_decides_which_server_is_trusted() {
     for name in ["AWS_CA_BUNDLE", "SSL_CERT_FILE"] {
         let connect_client = |address| {
             let (endpoint, path) = (format!("https://{address}"), file.path().to_str().unwrap());
-            open_backend(&server, &[("AWS_ENDPOINT_URL", &endpoint), (name, path)])
+            // An empty variable must not hide the other one.
+            open_backend(
+                &server,
+                &[("AWS_ENDPOINT_URL", &endpoint), ("AWS_CA_BUNDLE", ""), (name, path)],
+            )
         };
         connect_client(address).create_object(name, "data".into()).unwrap();
         assert_cause(&connect_client(other_address), "invalid peer certificate");
