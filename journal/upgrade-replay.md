@@ -31,6 +31,7 @@ These runs found no wrong payment:
 
 **Old `RtrId`s.** Returns could wait for that pass, as payments wait for the first. But it reads a member's whole history, on every upgraded network, so a large bank could return nothing until it ends, and none while the archive is down.
 Earlier releases paid such a copy too. So it is an upgrade step that nothing waits for. The return index of 0.6.0 is no substitute: it omits returns by `UETR`.
+Nor can a member without old returns be exempted: an old return is found only from its original, and no release wrote a record that the member has none. Only the pass itself shows that.
 
 **Unreadable messages of 0.2.0.** Their aliases are public, and a look-up before each payment would need no step. That is the check that limited the library to 2,500 transfers/s, and each interface would need it. The bank has the messages, and the migration lists them.
 

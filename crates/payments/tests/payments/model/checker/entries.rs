@@ -10,7 +10,7 @@ use super::{
 use crate::{
     memory::StoredEntry,
     model::history::{Record, find_transaction},
-    requests::{Request, Return, Transaction},
+    requests::{Original, Request, Return, Transaction},
 };
 
 impl<'a> Checker<'a> {
@@ -179,12 +179,39 @@ impl<'a> Checker<'a> {
             .list_returns(item.creditor, original_id)
             .iter()
             .any(|(payment, _)| payment.is_settled());
+        // A key, an alias or a duplicate's close leads from a reference to the original.
+        let names_original = |payment: Payment, earlier: Return| {
+            let holder =
+                payment.original_id.and_then(|id| self.holders.get(&(earlier.creditor, id)));
+            let Some(Holder::Payment(original)) = holder else { return false };
+            let list_ids = |Original { end_to_end_id, transaction_id, uetr, .. }| {
+                [end_to_end_id, transaction_id, uetr].into_iter().flatten().map(|x| x.derive_id())
+            };
+            let original_ids =
+                list_ids(original.transaction.to_original()).chain(payment.original_id);
+            let mut linked_ids = Vec::from_iter(original_ids);
+            for stored in self.chain.get_entries() {
+                let Entry { debtor, instruction, .. } = stored.get_entry();
+                if let Kind::Close { reason: CloseReason::Duplicate { related_id } } =
+                    instruction.kind
+                    && *debtor == earlier.creditor
+                    && linked_ids.contains(&related_id)
+                {
+                    linked_ids.push(instruction.id);
+                }
+            }
+            item.original.location == Some(original.get_location())
+                || (item.creditor == earlier.creditor
+                    && list_ids(item.original).any(|id| linked_ids.contains(&id)))
+        };
         let may_be_legacy_copy = |(payment, earlier): (Payment, Return)| {
             let is_unnamed =
                 item.return_id.and(earlier.return_id).is_none() || payment.is_key_lost(record);
             has_same_name(item, earlier)
                 || (is_unnamed && item.amount == earlier.amount)
-                || (payment.is_settled() && payment.is_key_lost(record))
+                || (payment.is_settled()
+                    && payment.is_key_lost(record)
+                    && names_original(payment, earlier))
         };
         (item.return_id.is_none() && has_settled_return)
             || self.list_legacy_returns(record.member).into_iter().any(may_be_legacy_copy)
