@@ -74,7 +74,12 @@ impl Validator {
         let OpenDirectory { replay, vote_log, batch_log, executor } =
             open_directory(&setup, false)?;
         let store = replay.store.clone();
-        Ok((Self::new(setup, replay, vote_log, batch_log), store, executor))
+        let is_recovery_requested = setup.start_mode == StartMode::Recover;
+        let mut validator = Self::new(setup, replay, vote_log, batch_log);
+        if is_recovery_requested {
+            validator.save_restart_state()?;
+        }
+        Ok((validator, store, executor))
     }
 }
 

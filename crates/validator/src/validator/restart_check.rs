@@ -7,9 +7,19 @@ use pelham_types::{
 use rand::Rng;
 
 use super::{MAX_READY_LAG_BLOCKS, Validator};
-use crate::{outbox::Outbox, restart::Progress};
+use crate::{ValidatorError, outbox::Outbox, restart::Progress};
 
 impl Validator {
+    /// Makes a changed restart state durable at once. A process may stop before its first poll, as
+    /// during a snapshot download, and its successor gets no `--recover`.
+    pub(crate) fn save_restart_state(&mut self) -> Result<(), ValidatorError> {
+        if self.restart.take_state_change() {
+            self.append_summary();
+            self.log.sync()?;
+        }
+        Ok(())
+    }
+
     pub(super) fn advance_restart(&mut self, now_us: u64) {
         let is_current = self.get_execution_lag() <= MAX_READY_LAG_BLOCKS;
         let progress = Progress {

@@ -5,6 +5,8 @@ use pelham_types::{
     frame::{ConsensusMessage, Message},
 };
 
+use pelham_validator::{Node, Phase, StartMode, Validator, ValidatorSetup};
+
 use crate::{POLL_INTERVAL_US, Scenario};
 
 const ASKER: ValidatorIndex = ValidatorIndex(1);
@@ -102,4 +104,16 @@ fn known_issue_exactly_a_quorum_does_not_resume_after_a_reboot() {
     let messages = scenario.poll_for_ms(3000);
     let is_signing = messages.iter().any(|message| matches!(message, Message::Consensus(_)));
     assert!(is_signing, "the validator does not sign without an attestation");
+}
+
+/// The process stops before its first poll, as it does during a snapshot download.
+#[test]
+fn a_requested_recovery_outlasts_a_process_that_was_never_polled() {
+    let mut scenario = Scenario::create_stalled();
+    let keys = &scenario.dealt.validator_keys[0];
+    let setup = crate::create_setup(&scenario.network, keys, scenario.disk.clone());
+    let (mirror, start_mode) = (scenario.mirror.clone(), StartMode::Recover);
+    drop(Validator::open(ValidatorSetup { mirror, start_mode, ..setup }).unwrap());
+    scenario.restart_process();
+    assert_eq!(scenario.validator.get_status().phase, Phase::Recovering);
 }
