@@ -2,10 +2,12 @@
 
 use std::{fmt, net::SocketAddr, path::PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use pelham_client::{Client, ReadError};
 use pelham_config::LogFormat;
-use pelham_connector::http::{DEFAULT_MAX_PENDING_TRANSFERS, Server, ServerOptions, TlsFiles};
+use pelham_connector::http::{
+    DEFAULT_MAX_PENDING_TRANSFERS, Scopes, Server, ServerOptions, TlsFiles, TokenFile,
+};
 use pelham_payments::{MAX_CONFIGURATION_AGE, Settler};
 use pelham_runtime::{raise_descriptor_limit, start_logging_with_queue};
 use pelham_types::AccountId;
@@ -23,12 +25,16 @@ pub struct Arguments {
     /// The address to listen on. Any but a loopback address needs TLS.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8020")]
     listen: SocketAddr,
-    /// The bearer token's file, generated if missing [default: connector.token beside --config].
+    /// The file of the token with all scopes, generated if missing [default: connector.token beside --config].
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// The file of a token that can only read, generated if missing. Repeat it for more tokens.
     #[arg(long, value_name = "FILE")]
     read_token_file: Vec<PathBuf>,
+    /// The file of a token with some of the scopes submit, read and metrics, such as
+    /// metrics=prometheus.token, generated if missing. Repeat it for more tokens.
+    #[arg(long, value_name = "SCOPE,...=FILE", value_parser = parse_token_file)]
+    scoped_token_file: Vec<TokenFile>,
     /// The PEM certificate chain for TLS.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -59,10 +65,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     raise_descriptor_limit();
     let session = arguments.client.open_connector_session().await?;
     let default_token_file = arguments.client.config.with_file_name("connector.token");
+    let token_file = &arguments.token_file.unwrap_or(default_token_file);
+    let mut token_files = vec![TokenFile { path: token_file.clone(), scopes: Scopes::ALL }];
+    let read_paths = arguments.read_token_file.into_iter();
+    token_files.extend(read_paths.map(|path| TokenFile { path, scopes: Scopes::READ_ONLY }));
+    token_files.extend(arguments.scoped_token_file);
     let options = ServerOptions {
         listen_address: arguments.listen,
-        token_file: arguments.token_file.unwrap_or(default_token_file),
-        read_token_files: arguments.read_token_file,
+        token_files,
         tls: (arguments.tls_certificate.zip(arguments.tls_key))
             .map(|(certificate_file, key_file)| TlsFiles { certificate_file, key_file }),
         max_pending_transfers: arguments.max_pending_transfers,
@@ -72,7 +82,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         unique_transaction_id: session.unique_transaction_id,
     };
     let server = Server::bind(session.client.clone(), &options)?;
-    let (url, token_file) = (server.get_url(), &options.token_file);
+    let url = server.get_url();
     session.output.print_value(&Listening { member: session.member, url, token_file })?;
     tokio::spawn(warn_of_missing_elements(session.build_settler(options.read_timeout)));
     let mut is_refused = false;
@@ -86,6 +96,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     server.serve_until(stop).await;
     ensure!(!is_refused, "the key file has no current key: {}", ReadError::KeyRefused);
     Ok(Exit::Success)
+}
+
+fn parse_token_file(text: &str) -> anyhow::Result<TokenFile> {
+    let (scopes, path) = (text.split_once('=').filter(|(_, path)| !path.is_empty()))
+        .context("expected SCOPE,...=FILE, such as metrics=prometheus.token")?;
+    Ok(TokenFile { path: path.into(), scopes: scopes.parse()? })
 }
 
 /// Logs each message type without a registered element, once the ledger answers.

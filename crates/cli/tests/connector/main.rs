@@ -25,6 +25,7 @@ mod read_costs;
 mod refusals;
 mod rejections;
 mod repeats;
+mod scopes;
 mod slow_link;
 mod spellings;
 mod statements;

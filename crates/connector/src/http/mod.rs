@@ -1,18 +1,22 @@
 //! The HTTP API.
 //!
-//! Every request needs a bearer token. Every outcome, balance and block in a response has been
+//! Every route but the health checks needs a bearer token with its scope.
+//! Every outcome, balance and block in a response has been
 //! verified against a certificate. A submission is admitted whole or refused whole, so a 400, 413
 //! or 429 means that this request sent nothing.
 
 mod admission;
 mod error;
 mod extract;
+mod health;
 mod messages;
 mod metrics;
 mod openapi;
 mod reads;
 mod request_log;
 mod response;
+mod routes;
+mod scope;
 mod server;
 mod socket;
 mod statement;
@@ -36,10 +40,11 @@ pub use openapi::build_openapi_document;
 use pelham_client::Client;
 use pelham_payments::{MAX_CONFIGURATION_AGE, Settler};
 use pelham_types::Configuration;
+pub use scope::{Scope, Scopes, UnknownScope};
 pub use server::{Server, ServerError, ServerOptions, TlsFiles};
+pub use token::TokenFile;
 use tokio_util::sync::CancellationToken;
 pub use transfer_request::{RequestError, parse_batch, parse_transfer};
-use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{admission::Admission, error::ApiError, metrics::Metrics, token::Token};
 
@@ -87,38 +92,18 @@ impl Service {
     }
 }
 
-fn list_routes() -> OpenApiRouter<Arc<Service>> {
-    OpenApiRouter::with_openapi(openapi::build_base_document())
-        .routes(routes!(submit::submit_transfer, stream::list_transfers))
-        .routes(routes!(submit::submit_batch))
-        .routes(routes!(messages::submit_message))
-        .routes(routes!(messages::resolve_message))
-        .routes(routes!(messages::submit_json_message))
-        .routes(routes!(messages::resolve_json_message))
-        .routes(routes!(submit::resolve_transfer))
-        .routes(routes!(stream::stream_transfers))
-        .routes(routes!(reads::get_transfer))
-        .routes(routes!(reads::get_receipt))
-        .routes(routes!(reads::get_payload))
-        .routes(routes!(reads::get_balances))
-        .routes(routes!(reads::get_block))
-        .routes(routes!(reads::get_network))
-        .routes(routes!(reads::get_status))
-        .routes(routes!(statement::get_statement))
-        .routes(routes!(statement::get_statement_file))
-        .routes(routes!(metrics::get_metrics))
-}
-
 fn build_router(service: Service, tokens: Arc<[Token]>, logs_requests: bool) -> Router {
     let refuse_route = |status| {
         let message = "no such method and path; GET /openapi.json lists the routes";
         move || async move { ApiError::new(status, "unknown_route", message) }
     };
-    Router::from(list_routes())
+    let (router, _) = routes::list_routes().into_parts();
+    router
         .route("/openapi.json", get(async || Json(build_openapi_document())))
         .fallback(refuse_route(StatusCode::NOT_FOUND))
         .method_not_allowed_fallback(refuse_route(StatusCode::METHOD_NOT_ALLOWED))
         .layer(middleware::from_fn_with_state(tokens, token::require_token))
+        .merge(health::build_health_router())
         .layer(middleware::from_fn_with_state(
             (Arc::clone(&service.metrics), logs_requests),
             request_log::record_request,

@@ -7,12 +7,12 @@ use utoipa::{
     OpenApi, ToSchema,
     openapi::{
         self, Content, Ref, ResponseBuilder,
-        path::Operation,
+        path::{Operation, PathItem},
         security::{Http, HttpAuthScheme, SecurityScheme},
     },
 };
 
-use super::{error::ApiError, list_routes, stream};
+use super::{error::ApiError, routes::list_routes, stream};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -33,14 +33,16 @@ pub(super) struct Binary(Vec<u8>);
 
 /// Returns the OpenAPI document.
 pub fn build_openapi_document() -> openapi::OpenApi {
-    let mut document = list_routes().into_openapi();
+    let (_, mut document) = list_routes().into_parts();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
-    for item in document.paths.paths.values_mut() {
-        item.get.iter_mut().for_each(|operation| add_shared_responses(operation, false));
-        item.post.iter_mut().for_each(|operation| add_shared_responses(operation, true));
-    }
+    document.paths.paths.values_mut().flat_map(iter_operations).for_each(add_shared_responses);
     document
+}
+
+pub(super) fn iter_operations(item: &mut PathItem) -> impl Iterator<Item = &mut Operation> {
+    let PathItem { get, post, put, patch, delete, .. } = item;
+    [get, post, put, patch, delete].into_iter().flatten()
 }
 
 /// Returns the document without its routes.
@@ -49,13 +51,13 @@ pub(super) fn build_base_document() -> openapi::OpenApi {
 }
 
 /// Adds the refusals that come from the token check, the extractors and the reading of a body.
-fn add_shared_responses(operation: &mut Operation, is_write: bool) {
+fn add_shared_responses(operation: &mut Operation) {
     let has_body = operation.request_body.is_some();
     let has_input = has_body || operation.parameters.as_ref().is_some_and(|list| !list.is_empty());
     for (is_possible, status, description) in [
         (has_input, "400", "Invalid, or a height is beyond the ledger; this request sent nothing"),
         (true, "401", "The bearer token is missing or wrong"),
-        (is_write, "403", "The token is read-only; this request sent nothing"),
+        (true, "403", "The token lacks the scope; this request sent nothing"),
         (has_body, "408", "The body did not arrive within 30 s; this request sent nothing"),
         (has_body, "413", "The body exceeds 8 MiB; this request sent nothing"),
         (has_body, "429", "Overloaded; this request sent nothing. Retry after Retry-After"),

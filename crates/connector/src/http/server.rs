@@ -48,7 +48,7 @@ use tokio_rustls::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Service, Token,
+    Service, Token, TokenFile,
     admission::Admission,
     build_router,
     metrics::Metrics,
@@ -81,10 +81,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct ServerOptions {
     /// The address. Port 0 picks a free port.
     pub listen_address: SocketAddr,
-    /// The token's file, which is generated if it does not exist.
-    pub token_file: PathBuf,
-    /// The same for tokens that can only read.
-    pub read_token_files: Vec<PathBuf>,
+    /// The bearer tokens.
+    pub token_files: Vec<TokenFile>,
     /// Required unless `listen_address` is loopback.
     pub tls: Option<TlsFiles>,
     /// The number of transfers without an outcome above which submissions get 429.
@@ -124,7 +122,7 @@ pub enum ServerError {
          file to generate one"
     )]
     WeakToken(PathBuf),
-    #[error("the read-only token in {0} repeats another token; delete the file to generate one")]
+    #[error("the token in {0} repeats another token; delete the file to generate one")]
     RepeatedToken(PathBuf),
     #[error("cannot listen on {address}: {cause}; choose another address with --listen")]
     Listen { address: SocketAddr, cause: io::Error },
@@ -152,7 +150,7 @@ impl Server {
             return Err(ServerError::TlsRequired(address));
         }
         let tls = options.tls.as_ref().map(TlsFiles::load_acceptor).transpose()?;
-        let tokens = Token::load_all(&options.token_file, &options.read_token_files)?;
+        let tokens = Token::load_all(&options.token_files)?;
         let (listener, bound_address) =
             bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })?;
         let url = format!("{}://{bound_address}", if tls.is_some() { "https" } else { "http" });

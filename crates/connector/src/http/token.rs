@@ -15,29 +15,34 @@ use axum::{
 };
 use pelham_config::{ConfigError, create_directories, read_private_file, sync_directory};
 
-use super::{ServerError, admission::discard_body, error::ApiError, request_log::RequestRecord};
+use super::{Scopes, ServerError, error::ApiError, request_log::RequestRecord};
 
 const MIN_TOKEN_LENGTH: usize = 32;
+
+/// A file with a token, which is generated if the file does not exist.
+#[derive(Clone, Debug)]
+pub struct TokenFile {
+    /// The file's path.
+    pub path: PathBuf,
+    /// What its token permits.
+    pub scopes: Scopes,
+}
 
 pub(super) struct Token {
     /// Comparing hashes takes constant time, whatever the candidate's length.
     hash: blake3::Hash,
     /// The file's name, for the request log.
     name: Arc<str>,
-    is_read_only: bool,
+    scopes: Scopes,
 }
 
 impl Token {
-    /// Loads the token that can submit, and the read-only ones.
-    pub fn load_all(
-        token_file: &Path,
-        read_token_files: &[PathBuf],
-    ) -> Result<Arc<[Self]>, ServerError> {
-        let mut tokens = vec![Self::load_or_generate(token_file)?];
-        for path in read_token_files {
-            let token = Self { is_read_only: true, ..Self::load_or_generate(path)? };
+    pub fn load_all(files: &[TokenFile]) -> Result<Arc<[Self]>, ServerError> {
+        let mut tokens = Vec::<Self>::new();
+        for file in files {
+            let token = Self::load_or_generate(file)?;
             if tokens.iter().any(|other| other.hash == token.hash) {
-                return Err(ServerError::RepeatedToken(path.clone()));
+                return Err(ServerError::RepeatedToken(file.path.clone()));
             }
             tokens.push(token);
         }
@@ -45,7 +50,7 @@ impl Token {
     }
 
     /// Reads the token from `path`. If there is no such file, writes a random one with mode 0600.
-    fn load_or_generate(path: &Path) -> Result<Self, ServerError> {
+    fn load_or_generate(TokenFile { path, scopes }: &TokenFile) -> Result<Self, ServerError> {
         if !path.exists() {
             create_token_file(path)
                 .map_err(|cause| ConfigError::Write { path: path.into(), cause })?;
@@ -56,7 +61,7 @@ impl Token {
             return Err(ServerError::WeakToken(path.into()));
         }
         let name = path.file_name().unwrap_or_default().to_string_lossy().into();
-        Ok(Self { hash: blake3::hash(text), name, is_read_only: false })
+        Ok(Self { hash: blake3::hash(text), name, scopes: *scopes })
     }
 
     fn matches_header(&self, authorization: &[u8]) -> bool {
@@ -81,11 +86,11 @@ fn create_token_file(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Refuses a request that no token permits, before its body is read.
+/// Refuses a request without a valid token, before its body is read.
 pub(super) async fn require_token(
     State(tokens): State<Arc<[Token]>>,
     Extension(record): Extension<Arc<RequestRecord>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let authorization = request.headers().get(header::AUTHORIZATION);
@@ -99,12 +104,10 @@ pub(super) async fn require_token(
             // Closing keeps a peer without a token from holding a connection slot.
             ([(header::CONNECTION, "close")], error).into_response()
         }
-        Some(token) if token.is_read_only && !request.method().is_safe() => {
-            discard_body(request.into_body()).await;
-            let message = "the token is read-only; submit with the one in --token-file";
-            ApiError::new(StatusCode::FORBIDDEN, "forbidden", message).into_response()
+        Some(token) => {
+            request.extensions_mut().insert(token.scopes);
+            next.run(request).await
         }
-        Some(_) => next.run(request).await,
     }
 }
 
@@ -114,13 +117,17 @@ mod tests {
 
     use super::*;
 
+    fn load_token_file(path: &Path) -> Result<Token, ServerError> {
+        Token::load_or_generate(&TokenFile { path: path.into(), scopes: Scopes::ALL })
+    }
+
     #[test]
     fn concurrent_starts_all_use_the_token_in_the_file() {
         let (directory, barrier) = (tempfile::tempdir().unwrap(), std::sync::Barrier::new(8));
         for path in (0..10).map(|index| directory.path().join(format!("{index}/token"))) {
             let load_token = || {
                 barrier.wait();
-                Token::load_or_generate(&path)
+                load_token_file(&path)
             };
             let tokens = std::thread::scope(|scope| {
                 [(); 8].map(|()| scope.spawn(load_token)).map(|task| task.join().unwrap().unwrap())
@@ -135,16 +142,16 @@ mod tests {
     fn a_generated_token_is_private_and_survives_a_restart() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("token");
-        Token::load_or_generate(&path).unwrap();
+        load_token_file(&path).unwrap();
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
         let text = fs::read_to_string(&path).unwrap();
-        let token = Token::load_or_generate(&path).unwrap();
+        let token = load_token_file(&path).unwrap();
         assert!(token.matches_header(format!("bearer {text}").as_bytes()));
         for header in [format!("Bearer {}", &text[1..]), text, "Bearer ".into()] {
             assert!(!token.matches_header(header.as_bytes()));
         }
 
         fs::write(&path, "\n").unwrap();
-        assert!(matches!(Token::load_or_generate(&path), Err(ServerError::WeakToken(_))));
+        assert!(matches!(load_token_file(&path), Err(ServerError::WeakToken(_))));
     }
 }

@@ -12,7 +12,9 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use pelham_client::{Client, Cursor, Lookup, ReadOptions};
-use pelham_connector::http::{DEFAULT_MAX_PENDING_TRANSFERS, Server, ServerOptions};
+use pelham_connector::http::{
+    DEFAULT_MAX_PENDING_TRANSFERS, Scopes, Server, ServerOptions, TokenFile,
+};
 use pelham_payments::Settler;
 use pelham_types::{AccountId, IdElement, IdElements, Outcome, TransferId};
 use serde::Deserialize;
@@ -51,10 +53,10 @@ impl Connector {
     /// Needs a tokio runtime.
     pub fn start(client: Client) -> Result<Self> {
         let directory = tempfile::tempdir()?;
+        let token_path = directory.path().join("token");
         let options = ServerOptions {
             listen_address: ([127, 0, 0, 1], 0).into(),
-            token_file: directory.path().join("token"),
-            read_token_files: Vec::new(),
+            token_files: vec![TokenFile { path: token_path.clone(), scopes: Scopes::ALL }],
             tls: None,
             max_pending_transfers: DEFAULT_MAX_PENDING_TRANSFERS,
             outcome_timeout: EXPIRY,
@@ -63,8 +65,7 @@ impl Connector {
             unique_transaction_id: true,
         };
         let (server, mut task) = (Server::bind(client.clone(), &options)?, JoinSet::new());
-        let http =
-            HttpClient::new(server.get_address(), &std::fs::read_to_string(options.token_file)?)?;
+        let http = HttpClient::new(server.get_address(), &std::fs::read_to_string(token_path)?)?;
         task.spawn(server.serve_until(std::future::pending()));
         let request_permits = Arc::new(Semaphore::new(DEFAULT_MAX_PENDING_TRANSFERS as usize));
         Ok(Self { client, http, request_permits, _server: task })

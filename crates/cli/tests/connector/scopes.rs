@@ -1,0 +1,78 @@
+//! A token reaches only the routes of its scopes, and a health check needs none.
+
+use serde_json::json;
+
+use crate::{
+    files::read_file,
+    process::{Response, TestConnector},
+    support::{TestCluster, wait_until},
+};
+
+#[test]
+fn each_route_accepts_only_tokens_with_its_scope() {
+    let cluster = TestCluster::start();
+    let arguments = "--scoped-token-file metrics=metrics --scoped-token-file read=read \
+                     --scoped-token-file submit=submit --scoped-token-file submit,read=submit,read";
+    let connector = TestConnector::start(&cluster, 0, arguments);
+    let document = connector.get_path("/openapi.json").expect_json(200);
+    let mut metrics_paths = Vec::new();
+    for (path, item) in document["paths"].as_object().unwrap() {
+        for (method, operation) in item.as_object().unwrap() {
+            let scope = operation["security"][0]["token"][0].as_str().unwrap();
+            assert_eq!(method != "get", scope == "submit", "{method} {path}");
+            metrics_paths.extend((scope == "metrics").then_some(path));
+            for scopes in ["metrics", "read", "submit", "submit,read"] {
+                // The invalid query ends a permitted request early.
+                let url = format!("{}{}?cursor=x", connector.url, path.replace(['{', '}'], ""));
+                let request =
+                    ureq::http::Request::builder().method(&*method.to_uppercase()).uri(url).header(
+                        "authorization",
+                        format!("Bearer {}", read_file(&cluster, scopes).trim()),
+                    );
+                let status = connector.agent.run(request.body("").unwrap()).unwrap().status();
+                assert_ne!(status, 401);
+                assert_eq!(status == 403, !scopes.contains(scope), "{method} {path} as {scopes}");
+            }
+        }
+    }
+    assert_eq!(metrics_paths, ["/metrics", "/v1/status"]);
+}
+
+#[test]
+fn a_metrics_token_reads_no_payment() {
+    let cluster = TestCluster::start();
+    let mut connector = TestConnector::start(&cluster, 0, "--scoped-token-file metrics=metrics");
+    let transfer = json!({"id": "INVOICE-1", "creditor": 1, "amount": "1", "currency": "EUR"});
+    connector.post_body("/v1/transfers", transfer).expect_json(200);
+    connector.get_path("/v1/transfers/INVOICE-1").expect_json(200);
+
+    connector.authorization = format!("Bearer {}", read_file(&cluster, "metrics").trim());
+    let refusal = connector.get_path("/v1/transfers/INVOICE-1").expect_json(403);
+    assert_eq!(
+        refusal["message"],
+        "the route needs the scope read, but the token has only metrics"
+    );
+    assert!(!connector.get_path("/metrics").expect_text(200).contains("INVOICE-1"));
+
+    for (value, expected) in [("metric=a", "is not a scope"), ("a", "expected SCOPE,...=FILE")] {
+        cluster
+            .run_as(0, &format!("connector --scoped-token-file {value}"))
+            .expect_error(2, expected);
+    }
+}
+
+#[test]
+fn health_checks_need_no_token_and_follow_the_validators() {
+    let mut cluster = TestCluster::create();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let probe_path =
+        |path| Response::from(connector.agent.get(connector.url.clone() + path).call().unwrap());
+    assert_eq!(probe_path("/healthz").expect_text(200), "ok\n");
+    assert_eq!(probe_path("/readyz").expect_text(503), "unavailable\n");
+
+    cluster.start_validators(0..6);
+    wait_until("the connector is ready", || (probe_path("/readyz").text == "ok\n").then_some(()));
+    cluster.kill_validators(0..6);
+    wait_until("the connector is unready", || (probe_path("/readyz").status == 503).then_some(()));
+    probe_path("/healthz").expect_text(200);
+}

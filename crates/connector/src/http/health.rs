@@ -1,0 +1,39 @@
+//! The probes of a load balancer or an orchestrator. They need no credential, so they reveal only
+//! their status code, and cause no request to a validator that the connector would not make anyway.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    extract::State,
+    http::{StatusCode, header},
+    response::IntoResponse,
+    routing::get,
+};
+use pelham_payments::MAX_CONFIGURATION_AGE;
+
+use super::Service;
+
+/// Below the default timeout of a Kubernetes probe, which is 1 s.
+const READINESS_TIMEOUT: Duration = Duration::from_millis(800);
+
+pub(super) fn build_health_router() -> Router<Arc<Service>> {
+    Router::new()
+        .route("/healthz", get(async || build_probe_response(true)))
+        .route("/readyz", get(check_readiness))
+}
+
+/// Succeeds if enough validators have answered the last poll, which every submission needs.
+async fn check_readiness(State(service): State<Arc<Service>>) -> impl IntoResponse {
+    let poll = service.client.fetch_recent_configuration(MAX_CONFIGURATION_AGE);
+    build_probe_response(matches!(tokio::time::timeout(READINESS_TIMEOUT, poll).await, Ok(Ok(_))))
+}
+
+fn build_probe_response(is_passed: bool) -> impl IntoResponse {
+    let (status, text) = match is_passed {
+        true => (StatusCode::OK, "ok\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "unavailable\n"),
+    };
+    // Closing keeps a peer without a token from holding a connection slot.
+    (status, [(header::CONNECTION, "close")], text)
+}
