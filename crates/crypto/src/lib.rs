@@ -21,6 +21,8 @@ pub mod erasure;
 mod error;
 mod hash;
 mod hash_lanes;
+#[cfg(test)]
+mod kernel_tests;
 pub mod merkle;
 mod multiscalar;
 pub mod ring;
@@ -32,6 +34,5 @@ mod validator_index;
 pub use error::CryptoError;
 pub use hash::{Digest, hash_bytes, hash_value};
 pub use hash_lanes::hash_each;
-pub use multiscalar::has_vector_kernels;
 pub use short_hash::ShortHashKey;
 pub use validator_index::{ValidatorIndex, ValidatorIndexes};

@@ -1,5 +1,5 @@
-//! Linear combinations of Curve25519 points, in `curve25519-dalek`, or in `pelham-ifma` with the
-//! feature `avx512-kernels`. Both give the same results.
+//! Linear combinations of Curve25519 points, in `pelham-ifma` on processors with AVX-512 IFMA, and
+//! otherwise in `curve25519-dalek`. Both give the same results.
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -40,14 +40,13 @@ impl ConditionallySelectable for Point {
     }
 }
 
-/// Returns whether curve arithmetic uses the AVX-512 kernels on this processor.
-pub fn has_vector_kernels() -> bool {
-    detect_kernels().is_some()
-}
-
 /// Returns the token for the AVX-512 kernels, unless the processor or the build excludes them.
 pub fn detect_kernels() -> Option<Ifma> {
-    Ifma::detect().filter(|_| cfg!(feature = "avx512-kernels"))
+    #[cfg(test)]
+    if crate::kernel_tests::ARE_KERNELS_DISABLED.get() {
+        return None;
+    }
+    Ifma::detect().filter(|_| !cfg!(feature = "library-arithmetic"))
 }
 
 /// Evaluates up to eight Ristretto sums in constant time. Returns `None` if a point is invalid.
