@@ -14,7 +14,7 @@ use object_store::{
 };
 use parking_lot::Mutex;
 
-use crate::backend::describe_error;
+use crate::{backend::describe_error, credentials::FileCredentials};
 
 /// Whether a write has a checksum, and whether it is conditional, in order of preference.
 const WRITE_MODES: [(bool, bool); 4] = [(true, true), (true, false), (false, true), (false, false)];
@@ -54,11 +54,17 @@ impl Bucket {
     pub fn open(
         name: &str,
         environment: impl IntoIterator<Item = (String, String)>,
+        environment_file: Option<&std::path::Path>,
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
         let environment = Vec::from_iter(environment);
         let options = build_client_options(&environment)?;
         let mut builder = AmazonS3Builder::new().with_retry(retry).with_client_options(options);
+        if let Some(credentials) =
+            environment_file.and_then(|path| FileCredentials::open(path, &environment))
+        {
+            builder = builder.with_credentials(Arc::new(credentials));
+        }
         for (name, value) in environment.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
             if let Ok(key) = name.to_ascii_lowercase().parse() {
                 builder = builder.with_config(key, value);

@@ -26,6 +26,7 @@ mod bucket;
 mod catalog;
 mod chunk_importer;
 mod concurrency;
+mod credentials;
 mod directory;
 mod environment;
 mod file_system;

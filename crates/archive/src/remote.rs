@@ -59,21 +59,34 @@ impl RemoteBackend {
         url: &str,
         environment: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Self, InvalidArchive> {
-        Self::open_url(url, environment).map_err(|cause| InvalidArchive(describe_error(&*cause)))
+        Self::open_with_file(url, environment, None)
     }
 
-    /// Calls [`Self::open`] with the process's environment, or else with `environment_file`.
+    /// Like [`Self::open`]. If `environment_file` has the same credentials as `environment`, each
+    /// request uses the last valid ones in that file.
+    pub fn open_with_file(
+        url: &str,
+        environment: impl IntoIterator<Item = (String, String)>,
+        environment_file: Option<&std::path::Path>,
+    ) -> Result<Self, InvalidArchive> {
+        Self::open_url(url, environment, environment_file)
+            .map_err(|cause| InvalidArchive(describe_error(&*cause)))
+    }
+
+    /// Calls [`Self::open_with_file`] with the process's environment, or else with `environment_file`.
     pub fn open_from_environment(
         url: &str,
         environment_file: Option<&std::path::Path>,
     ) -> Result<Self, InvalidArchive> {
         let environment_file = environment_file.filter(|_| url.starts_with("s3://"));
-        Self::open(url, read_environment(environment_file).map_err(InvalidArchive)?)
+        let environment = read_environment(environment_file).map_err(InvalidArchive)?;
+        Self::open_with_file(url, environment, environment_file)
     }
 
     fn open_url(
         url: &str,
         environment: impl IntoIterator<Item = (String, String)>,
+        environment_file: Option<&std::path::Path>,
     ) -> Result<Self, Box<dyn std::error::Error>> {
         const EXPECTED: &str = "expected file:///ABSOLUTE/DIRECTORY or s3://BUCKET/PREFIX";
         let is_absolute = url.starts_with("file://") || url.starts_with("s3://");
@@ -87,7 +100,9 @@ impl RemoteBackend {
         let url = url.ok_or(EXPECTED)?;
         let bucket = match (url.scheme(), url.host_str()) {
             ("file", None) => None,
-            ("s3", Some(name)) => Some(Arc::new(Bucket::open(name, environment)?)),
+            ("s3", Some(name)) => {
+                Some(Arc::new(Bucket::open(name, environment, environment_file)?))
+            }
             _ => return Err(EXPECTED.into()),
         };
         let store: Arc<dyn ObjectStore> = match &bucket {

@@ -31,6 +31,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    signals::block_hangup();
     let exit = Arguments::parse().command.run().unwrap_or_else(|error| {
         output::print_note(format_args!("error: {error:#}"));
         exit::Exit::from_error(&error)

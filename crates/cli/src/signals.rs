@@ -1,10 +1,17 @@
-//! Termination signals.
+//! Signals. SIGHUP is ignored unless a command reloads its files.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use futures_util::future::select_all;
+use nix::sys::signal::{SigSet, Signal};
 use pelham_payments::Settler;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::Notify,
+};
 
 use crate::{exit::Exit, output::print_note};
 
@@ -19,7 +26,7 @@ pub async fn wait_for_termination() {
     }
 }
 
-/// From now on, SIGINT, SIGTERM, SIGHUP and SIGQUIT cancel the submissions of `settler` and do not
+/// From now on, SIGINT, SIGTERM and SIGQUIT cancel the submissions of `settler` and do not
 /// end the process, so the command still reports its results. Call it before anything is sent.
 pub fn cancel_on_termination(settler: &Settler) -> std::io::Result<()> {
     let (termination, settler) = (catch_termination()?, settler.clone());
@@ -52,23 +59,32 @@ pub async fn run_until_termination<T>(wait: impl Future<Output = T>) -> std::io:
     Ok(output)
 }
 
-/// From now on, SIGINT, SIGTERM, SIGHUP and SIGQUIT complete the returned future and do not end
+/// From now on, SIGINT, SIGTERM and SIGQUIT complete the returned future and do not end
 /// the process.
 pub fn catch_termination() -> std::io::Result<impl Future<Output = ()>> {
-    let mut kinds = vec![SignalKind::interrupt(), SignalKind::terminate(), SignalKind::quit()];
-    kinds.extend((!is_hangup_ignored()).then(SignalKind::hangup));
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::quit()];
     let mut streams = kinds.into_iter().map(signal).collect::<std::io::Result<Vec<_>>>()?;
     Ok(async move {
         select_all(streams.iter_mut().map(|stream| Box::pin(stream.recv()))).await;
     })
 }
 
-/// Returns whether the process runs under `nohup`, which a handler for SIGHUP would defeat.
-fn is_hangup_ignored() -> bool {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
-    mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok())
-        .is_some_and(|mask| mask & 1 == 1)
+/// Keeps SIGHUP from ending the process. Call it before any thread starts, so that all inherit it.
+/// Unlike a handler, the mask also lasts through the `exec` with which a validator restarts.
+pub fn block_hangup() {
+    SigSet::from(Signal::SIGHUP).thread_block().expect("the signal set is valid");
+}
+
+/// From now on, each SIGHUP notifies `trigger`. Call it on the main thread, which then receives it.
+pub fn notify_on_hangup(trigger: Arc<Notify>) -> std::io::Result<()> {
+    let mut signals = signal(SignalKind::hangup())?;
+    SigSet::from(Signal::SIGHUP).thread_unblock()?;
+    tokio::spawn(async move {
+        while signals.recv().await.is_some() {
+            trigger.notify_one();
+        }
+    });
+    Ok(())
 }
 
 async fn wait_for_signal(kind: SignalKind) {

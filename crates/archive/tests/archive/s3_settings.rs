@@ -127,3 +127,29 @@ fn only_repeated_refusals_change_the_write_mode() {
     }
     assert!(!is_checksum_tried(refusal));
 }
+
+#[test]
+fn credentials_follow_their_file_and_survive_an_invalid_one() {
+    let (server, file) = (S3Server::start(), tempfile::NamedTempFile::new().unwrap());
+    let write_secret = |secret_key| {
+        let lines = server.build_environment(secret_key).map(|(name, value)| name + "=" + &value);
+        fs::write(&file, lines.join("\n")).unwrap();
+    };
+    let open_backend = |secret_key| {
+        let environment = server.build_environment(secret_key);
+        RemoteBackend::open_with_file(&server.get_url(), environment, Some(file.path())).unwrap()
+    };
+    write_secret("expired");
+    let (following, overridden) = (open_backend("expired"), open_backend(SECRET_KEY));
+    following.create_object("key", "data".into()).unwrap_err();
+    overridden.create_object("key", "data".into()).unwrap();
+
+    for secret_key in [SECRET_KEY, "", "a\u{7}"] {
+        write_secret(secret_key);
+        assert_eq!(following.read_object("key").unwrap(), "data");
+    }
+    fs::remove_file(&file).unwrap();
+    following.read_object("key").unwrap();
+    write_secret("expired");
+    following.read_object("key").unwrap_err();
+}

@@ -13,7 +13,11 @@ use pelham_runtime::{raise_descriptor_limit, start_logging_with_queue};
 use pelham_types::AccountId;
 use serde::Serialize;
 
-use crate::{exit::Exit, session::ClientArguments, signals::wait_for_termination};
+use crate::{
+    exit::Exit,
+    session::ClientArguments,
+    signals::{notify_on_hangup, wait_for_termination},
+};
 
 /// One block can end the requests of all connections at once.
 const MAX_QUEUED_LOG_LINES: usize = 65_536;
@@ -41,6 +45,12 @@ pub struct Arguments {
     /// The PEM private key for TLS, with mode 0600.
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// The PEM certificates of the authorities of which every caller needs a client certificate.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_client_ca: Option<PathBuf>,
+    /// The PEM revocation lists, one for each authority in a caller's chain.
+    #[arg(long, value_name = "FILE", requires = "tls_client_ca")]
+    tls_client_crl: Option<PathBuf>,
     /// Answer 429 while this many transfers await their outcomes.
     #[arg(
         long,
@@ -73,8 +83,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let options = ServerOptions {
         listen_address: arguments.listen,
         token_files,
-        tls: (arguments.tls_certificate.zip(arguments.tls_key))
-            .map(|(certificate_file, key_file)| TlsFiles { certificate_file, key_file }),
+        tls: (arguments.tls_certificate.zip(arguments.tls_key)).map(
+            |(certificate_file, key_file)| TlsFiles {
+                certificate_file,
+                key_file,
+                client_ca_file: arguments.tls_client_ca,
+                client_crl_file: arguments.tls_client_crl,
+            },
+        ),
         max_pending_transfers: arguments.max_pending_transfers,
         outcome_timeout: session.options.receipt_timeout,
         read_timeout: session.options.read_timeout,
@@ -82,6 +98,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         unique_transaction_id: session.unique_transaction_id,
     };
     let server = Server::bind(session.client.clone(), &options)?;
+    notify_on_hangup(server.get_reload_trigger())?;
     let url = server.get_url();
     session.output.print_value(&Listening { member: session.member, url, token_file })?;
     tokio::spawn(warn_of_missing_elements(session.build_settler(options.read_timeout)));

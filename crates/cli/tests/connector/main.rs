@@ -24,6 +24,7 @@ mod process;
 mod read_costs;
 mod refusals;
 mod rejections;
+mod reloading;
 mod repeats;
 mod scopes;
 mod slow_link;

@@ -5,6 +5,7 @@ mod client_commands;
 mod directory_owner;
 mod disk_replacement;
 mod durable_files;
+mod hangup;
 mod local_cluster;
 mod local_damage;
 mod packaging;

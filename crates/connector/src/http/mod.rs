@@ -6,12 +6,14 @@
 //! or 429 means that this request sent nothing.
 
 mod admission;
+mod caller;
 mod error;
 mod extract;
 mod health;
 mod messages;
 mod metrics;
 mod openapi;
+mod policy;
 mod reads;
 mod request_log;
 mod response;
@@ -22,6 +24,7 @@ mod socket;
 mod statement;
 mod stream;
 mod submit;
+mod tls;
 mod token;
 mod transfer_request;
 mod views;
@@ -41,12 +44,13 @@ use pelham_client::Client;
 use pelham_payments::{MAX_CONFIGURATION_AGE, Settler};
 use pelham_types::Configuration;
 pub use scope::{Scope, Scopes, UnknownScope};
-pub use server::{Server, ServerError, ServerOptions, TlsFiles};
+pub use server::{Server, ServerError, ServerOptions};
+pub use tls::TlsFiles;
 pub use token::TokenFile;
 use tokio_util::sync::CancellationToken;
 pub use transfer_request::{RequestError, parse_batch, parse_transfer};
 
-use self::{admission::Admission, error::ApiError, metrics::Metrics, token::Token};
+use self::{admission::Admission, error::ApiError, metrics::Metrics, policy::PolicyReceiver};
 
 /// What all requests share.
 struct Service {
@@ -54,6 +58,7 @@ struct Service {
     settler: Settler,
     admission: Admission,
     metrics: Arc<Metrics>,
+    policy: PolicyReceiver,
     idle_readers: stream::IdleReaders,
     /// The limit on a whole read request, which may take several queries.
     read_timeout: Duration,
@@ -92,7 +97,7 @@ impl Service {
     }
 }
 
-fn build_router(service: Service, tokens: Arc<[Token]>, logs_requests: bool) -> Router {
+fn build_router(service: Service, logs_requests: bool) -> Router {
     let refuse_route = |status| {
         let message = "no such method and path; GET /openapi.json lists the routes";
         move || async move { ApiError::new(status, "unknown_route", message) }
@@ -102,7 +107,7 @@ fn build_router(service: Service, tokens: Arc<[Token]>, logs_requests: bool) -> 
         .route("/openapi.json", get(async || Json(build_openapi_document())))
         .fallback(refuse_route(StatusCode::NOT_FOUND))
         .method_not_allowed_fallback(refuse_route(StatusCode::METHOD_NOT_ALLOWED))
-        .layer(middleware::from_fn_with_state(tokens, token::require_token))
+        .layer(middleware::from_fn(caller::require_credentials))
         .merge(health::build_health_router())
         .layer(middleware::from_fn_with_state(
             (Arc::clone(&service.metrics), logs_requests),

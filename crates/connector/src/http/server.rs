@@ -26,32 +26,27 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use pelham_client::Client;
-use pelham_config::{ConfigError, read_private_file};
+use pelham_config::ConfigError;
 use pelham_payments::Settler;
 use pelham_types::OPERATOR;
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_io_timeout::TimeoutStream;
-use tokio_rustls::{
-    TlsAcceptor,
-    rustls::{
-        ServerConfig,
-        crypto::aws_lc_rs,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    },
-};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Service, Token, TokenFile,
+    Service, TlsFiles, TokenFile,
     admission::Admission,
     build_router,
+    caller::Caller,
     metrics::Metrics,
+    policy::{PolicyLoader, PolicyReceiver},
     response::{CHUNK_BYTES, ChunkedBody, StreamExecutor, WRITE_TIMEOUT},
     socket::CallerSocket,
 };
@@ -97,14 +92,6 @@ pub struct ServerOptions {
     pub unique_transaction_id: bool,
 }
 
-/// PEM files.
-pub struct TlsFiles {
-    /// The certificate chain, leaf first.
-    pub certificate_file: PathBuf,
-    /// The private key, with mode 0600.
-    pub key_file: PathBuf,
-}
-
 /// A server that cannot start.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
@@ -118,11 +105,11 @@ pub enum ServerError {
     #[error("cannot use {path} for TLS: {reason}")]
     InvalidTlsFile { path: PathBuf, reason: String },
     #[error(
-        "the token in {0} must have at least 32 printable characters without spaces; delete the \
-         file to generate one"
+        "each line of {0} must be a token of at least 32 printable characters without spaces; a \
+         missing file is generated at the start"
     )]
     WeakToken(PathBuf),
-    #[error("the token in {0} repeats another token; delete the file to generate one")]
+    #[error("the token in {0} repeats another token; a missing file is generated at the start")]
     RepeatedToken(PathBuf),
     #[error("cannot listen on {address}: {cause}; choose another address with --listen")]
     Listen { address: SocketAddr, cause: io::Error },
@@ -134,7 +121,8 @@ pub enum ServerError {
 pub struct Server {
     listener: TcpListener,
     url: String,
-    tls: Option<TlsAcceptor>,
+    policy_loader: Arc<PolicyLoader>,
+    reload_trigger: Arc<Notify>,
     router: Router,
     shutdown: CancellationToken,
 }
@@ -149,11 +137,12 @@ impl Server {
         if options.tls.is_none() && !address.ip().to_canonical().is_loopback() {
             return Err(ServerError::TlsRequired(address));
         }
-        let tls = options.tls.as_ref().map(TlsFiles::load_acceptor).transpose()?;
-        let tokens = Token::load_all(&options.token_files)?;
+        let policy_loader =
+            Arc::new(PolicyLoader::open(options.token_files.clone(), options.tls.clone())?);
         let (listener, bound_address) =
             bind_listener(address).map_err(|cause| ServerError::Listen { address, cause })?;
-        let url = format!("{}://{bound_address}", if tls.is_some() { "https" } else { "http" });
+        let url =
+            format!("{}://{bound_address}", if options.tls.is_some() { "https" } else { "http" });
         let settler = Settler::new(client.clone(), options.outcome_timeout)
             .with_unique_transaction_id(options.unique_transaction_id);
         let admission = Admission::new(options.max_pending_transfers, settler.clone());
@@ -164,12 +153,13 @@ impl Server {
             settler,
             admission,
             metrics,
+            policy: policy_loader.subscribe(),
             idle_readers: Default::default(),
             read_timeout,
             shutdown: shutdown.clone(),
         };
-        let router = build_router(service, tokens, options.logs_requests);
-        Ok(Self { listener, url, tls, router, shutdown })
+        let router = build_router(service, options.logs_requests);
+        Ok(Self { listener, url, policy_loader, reload_trigger: Arc::default(), router, shutdown })
     }
 
     /// Returns the bound address.
@@ -182,20 +172,28 @@ impl Server {
         &self.url
     }
 
+    /// Returns the trigger that reloads the token and TLS files at once. Otherwise a change takes
+    /// effect within a second.
+    pub fn get_reload_trigger(&self) -> Arc<Notify> {
+        Arc::clone(&self.reload_trigger)
+    }
+
     /// Serves until `stop` completes, and then lets pending requests finish for up to 10 seconds.
     pub async fn serve_until(self, stop: impl Future<Output = ()>) {
         let (slots, graceful) =
             (Arc::new(Semaphore::new(get_max_connection_count())), GracefulShutdown::new());
         let mut stop = pin!(stop);
+        let mut reloading = JoinSet::new();
+        reloading.spawn(Arc::clone(&self.policy_loader).follow_files(self.get_reload_trigger()));
         loop {
             let (socket, slot) = tokio::select! {
                 () = &mut stop => break,
                 accepted = self.accept_connection(&slots) => accepted,
             };
-            let (tls, router, watcher) =
-                (self.tls.clone(), self.router.clone(), graceful.watcher());
+            let (policy, router, watcher) =
+                (self.policy_loader.subscribe(), self.router.clone(), graceful.watcher());
             tokio::spawn(async move {
-                if let Err(error) = serve_socket(socket, tls, router, watcher).await {
+                if let Err(error) = serve_socket(socket, policy, router, watcher).await {
                     tracing::debug!(%error, "connection failed");
                 }
                 drop(slot);
@@ -222,24 +220,6 @@ impl Server {
     }
 }
 
-impl TlsFiles {
-    fn load_acceptor(&self) -> Result<TlsAcceptor, ServerError> {
-        let build_error =
-            |path: &PathBuf, reason| ServerError::InvalidTlsFile { path: path.clone(), reason };
-        let chain = CertificateDer::pem_file_iter(&self.certificate_file)
-            .and_then(Iterator::collect)
-            .map_err(|error| build_error(&self.certificate_file, error.to_string()))?;
-        let key = PrivateKeyDer::from_pem_slice(&read_private_file(&self.key_file)?)
-            .map_err(|_| build_error(&self.key_file, "it holds no PEM private key".into()))?;
-        let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-            .map_err(|error| build_error(&self.certificate_file, error.to_string()))?;
-        config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
-        Ok(Arc::new(config).into())
-    }
-}
-
 fn get_max_connection_count() -> usize {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     (limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 2)).min(MAX_CONNECTION_COUNT) as usize
@@ -256,7 +236,7 @@ fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
 
 async fn serve_socket(
     socket: TcpStream,
-    tls: Option<TlsAcceptor>,
+    mut policy: PolicyReceiver,
     router: Router,
     watcher: Watcher,
 ) -> io::Result<()> {
@@ -267,25 +247,44 @@ async fn serve_socket(
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let socket = Box::pin(socket);
-    match tls {
-        Some(tls) => {
-            let stream = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-            serve_http(stream, peer, router, watcher, stream_signal).await
+    let acceptor = policy.borrow_and_update().acceptor.clone();
+    match acceptor {
+        Some(acceptor) => {
+            let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+            let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+            let caller = Caller::new(peer, policy, chain);
+            let serve = serve_http(stream, caller.clone(), router, watcher, stream_signal);
+            serve_until_revoked(&caller, serve).await
         }
-        None => serve_http(socket, peer, router, watcher, stream_signal).await,
+        None => {
+            let caller = Caller::new(peer, policy, Vec::new());
+            let serve = serve_http(socket, caller.clone(), router, watcher, stream_signal);
+            serve_until_revoked(&caller, serve).await
+        }
+    }
+}
+
+async fn serve_until_revoked(
+    caller: &Caller,
+    serve: impl Future<Output = io::Result<()>>,
+) -> io::Result<()> {
+    tokio::select! {
+        result = serve => result,
+        () = caller.wait_until_revoked() => Ok(()),
     }
 }
 
 async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    peer: SocketAddr,
+    caller: Arc<Caller>,
     router: Router,
     watcher: Watcher,
     stream_signal: Arc<AtomicBool>,
 ) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(peer);
+        request.extensions_mut().insert(caller.get_peer());
+        request.extensions_mut().insert(Arc::clone(&caller));
         if request.uri().path() == "/v1/stream" {
             stream_signal.store(true, Ordering::Relaxed);
         }

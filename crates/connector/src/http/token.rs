@@ -1,4 +1,4 @@
-//! The bearer tokens.
+//! The files of bearer tokens.
 
 use std::{
     io::{self, ErrorKind, Write},
@@ -6,70 +6,67 @@ use std::{
     sync::Arc,
 };
 
-use axum::{
-    Extension,
-    extract::{Request, State},
-    http::{StatusCode, header},
-    middleware::Next,
-    response::{IntoResponse, Response},
-};
 use pelham_config::{ConfigError, create_directories, read_private_file, sync_directory};
 
-use super::{Scopes, ServerError, error::ApiError, request_log::RequestRecord};
+use super::{Scopes, ServerError};
 
 const MIN_TOKEN_LENGTH: usize = 32;
 
-/// A file with a token, which is generated if the file does not exist.
+/// A file with one token on each line. It is generated if it does not exist at the start.
 #[derive(Clone, Debug)]
 pub struct TokenFile {
     /// The file's path.
     pub path: PathBuf,
-    /// What its token permits.
+    /// What its tokens permit.
     pub scopes: Scopes,
 }
 
+#[derive(Clone, PartialEq)]
 pub(super) struct Token {
     /// Comparing hashes takes constant time, whatever the candidate's length.
-    hash: blake3::Hash,
+    pub hash: blake3::Hash,
     /// The file's name, for the request log.
-    name: Arc<str>,
-    scopes: Scopes,
+    pub name: Arc<str>,
+    pub scopes: Scopes,
 }
 
-impl Token {
-    pub fn load_all(files: &[TokenFile]) -> Result<Arc<[Self]>, ServerError> {
-        let mut tokens = Vec::<Self>::new();
-        for file in files {
-            let token = Self::load_or_generate(file)?;
-            if tokens.iter().any(|other| other.hash == token.hash) {
-                return Err(ServerError::RepeatedToken(file.path.clone()));
+impl TokenFile {
+    /// Writes a random token with mode 0600, unless the file exists.
+    pub(super) fn generate_if_missing(&self) -> Result<(), ConfigError> {
+        if self.path.exists() {
+            return Ok(());
+        }
+        create_token_file(&self.path)
+            .map_err(|cause| ConfigError::Write { path: self.path.clone(), cause })
+    }
+
+    /// Returns no token if the file does not exist.
+    pub(super) fn read_tokens(&self) -> Result<Vec<Token>, ServerError> {
+        let content = match read_private_file(&self.path) {
+            Err(ConfigError::Read { cause, .. }) if cause.kind() == ErrorKind::NotFound => {
+                return Ok(Vec::new());
             }
-            tokens.push(token);
-        }
-        Ok(tokens.into())
+            result => result?,
+        };
+        let name: Arc<str> = self.path.file_name().unwrap_or_default().to_string_lossy().into();
+        let parse_token = |line: &[u8]| {
+            let text = line.trim_ascii();
+            (text.len() >= MIN_TOKEN_LENGTH && text.iter().all(u8::is_ascii_graphic))
+                .then(|| Token {
+                    hash: blake3::hash(text),
+                    name: name.clone(),
+                    scopes: self.scopes,
+                })
+                .ok_or_else(|| ServerError::WeakToken(self.path.clone()))
+        };
+        content.trim_ascii().split(|byte| *byte == b'\n').map(parse_token).collect()
     }
+}
 
-    /// Reads the token from `path`. If there is no such file, writes a random one with mode 0600.
-    fn load_or_generate(TokenFile { path, scopes }: &TokenFile) -> Result<Self, ServerError> {
-        if !path.exists() {
-            create_token_file(path)
-                .map_err(|cause| ConfigError::Write { path: path.into(), cause })?;
-        }
-        let content = read_private_file(path)?;
-        let text = content.trim_ascii();
-        if text.len() < MIN_TOKEN_LENGTH || !text.iter().all(u8::is_ascii_graphic) {
-            return Err(ServerError::WeakToken(path.into()));
-        }
-        let name = path.file_name().unwrap_or_default().to_string_lossy().into();
-        Ok(Self { hash: blake3::hash(text), name, scopes: *scopes })
-    }
-
-    fn matches_header(&self, authorization: &[u8]) -> bool {
-        authorization.split_at_checked("Bearer ".len()).is_some_and(|(scheme, candidate)| {
-            scheme.eq_ignore_ascii_case(b"Bearer ")
-                && blake3::hash(candidate.trim_ascii()) == self.hash
-        })
-    }
+/// Returns the hash of the token in the value of an `Authorization` header.
+pub(super) fn hash_bearer_token(authorization: &[u8]) -> Option<blake3::Hash> {
+    let (scheme, candidate) = authorization.split_at_checked("Bearer ".len())?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then(|| blake3::hash(candidate.trim_ascii()))
 }
 
 /// Writes a random token with mode 0600 to `path`, unless another process creates the file first.
@@ -86,31 +83,6 @@ fn create_token_file(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Refuses a request without a valid token, before its body is read.
-pub(super) async fn require_token(
-    State(tokens): State<Arc<[Token]>>,
-    Extension(record): Extension<Arc<RequestRecord>>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let authorization = request.headers().get(header::AUTHORIZATION);
-    let token = authorization
-        .and_then(|value| tokens.iter().find(|token| token.matches_header(value.as_bytes())))
-        .inspect(|token| record.record_token(&token.name));
-    match token {
-        None => {
-            let message = "send `Authorization: Bearer TOKEN` with the content of the token file";
-            let error = ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
-            // Closing keeps a peer without a token from holding a connection slot.
-            ([(header::CONNECTION, "close")], error).into_response()
-        }
-        Some(token) => {
-            request.extensions_mut().insert(token.scopes);
-            next.run(request).await
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::{fs, os::unix::fs::PermissionsExt};
@@ -118,7 +90,13 @@ mod tests {
     use super::*;
 
     fn load_token_file(path: &Path) -> Result<Token, ServerError> {
-        Token::load_or_generate(&TokenFile { path: path.into(), scopes: Scopes::ALL })
+        let file = TokenFile { path: path.into(), scopes: Scopes::ALL };
+        file.generate_if_missing()?;
+        Ok(file.read_tokens()?.remove(0))
+    }
+
+    fn matches_header(token: &Token, header: &str) -> bool {
+        hash_bearer_token(header.as_bytes()) == Some(token.hash)
     }
 
     #[test]
@@ -133,7 +111,7 @@ mod tests {
                 [(); 8].map(|()| scope.spawn(load_token)).map(|task| task.join().unwrap().unwrap())
             });
             let header = format!("Bearer {}", fs::read_to_string(&path).unwrap());
-            assert!(tokens.iter().all(|token| token.matches_header(header.as_bytes())));
+            assert!(tokens.iter().all(|token| matches_header(token, &header)));
             assert_eq!(path.parent().unwrap().read_dir().unwrap().count(), 1);
         }
     }
@@ -146,9 +124,9 @@ mod tests {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
         let text = fs::read_to_string(&path).unwrap();
         let token = load_token_file(&path).unwrap();
-        assert!(token.matches_header(format!("bearer {text}").as_bytes()));
+        assert!(matches_header(&token, &format!("bearer {text}")));
         for header in [format!("Bearer {}", &text[1..]), text, "Bearer ".into()] {
-            assert!(!token.matches_header(header.as_bytes()));
+            assert!(!matches_header(&token, &header));
         }
 
         fs::write(&path, "\n").unwrap();
