@@ -16,3 +16,5 @@ Discarding a [saved step](ceremony-exclusion.md) was rejected, because those kee
 **Cost.** A replay saves nothing, so an excluded member that waits computes its share again in each poll.
 
 **Review.** A second model tester showed with `two_late_members_cannot_finish` that a replay keeps another excluded member's late file. A fresh copy of the coordinator's `exchange` then lets both finish, as the manual says.
+
+**Second fix.** A replay no longer guesses the step and the member. `skip` writes each marker a second time, under a name that no member uses, and a replay omits exactly the excluded members that have such a copy. Trying all subsets of them would take up to 2^43 runs. `two_late_members_with_one_exchange_finish` was expected to fail before.

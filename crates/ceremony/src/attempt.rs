@@ -41,9 +41,9 @@ pub struct Attempt<'a> {
     agreed_exclusions: &'a [ValidatorIndex],
     /// The private directory of this attempt.
     path: PathBuf,
-    /// The step in which a replay treats this member as absent. A replay publishes nothing, and
-    /// neither reads nor writes the saved results of steps.
-    skipped_step: Option<&'static str>,
+    /// A replay treats each excluded member as absent from the steps in which it was skipped. It
+    /// publishes nothing, and neither reads nor writes the saved results of steps.
+    is_replay: bool,
     pub keys: MemberKeys,
     pub participant: Participant<'a>,
 }
@@ -67,7 +67,7 @@ impl<'a> Attempt<'a> {
             exchange,
             agreed_exclusions,
             path,
-            skipped_step: None,
+            is_replay: false,
             keys,
             participant: Participant { plan, index, seed },
         })
@@ -80,8 +80,8 @@ impl<'a> Attempt<'a> {
         Ok((genesis, ValidatorKeys { index: self.participant.index, identity, ring, share }))
     }
 
-    /// Finishes for an excluded member whose exchange has its own late message in place of the
-    /// absence marker, so that its key includes a polynomial which the other members have omitted.
+    /// Finishes for an excluded member whose exchange has late messages in place of absence
+    /// markers, so that its key includes a polynomial which the other members have omitted.
     /// Returns `cause` if that does not explain the interruption.
     fn replay_steps(
         &mut self,
@@ -91,26 +91,20 @@ impl<'a> Attempt<'a> {
         if !self.agreed_exclusions.contains(&own_index) {
             return Err(cause);
         }
-        let mut interruption = cause;
-        // Only the authors of these steps determine the key.
-        for step in [Dealing::STEP, Answer::STEP] {
-            self.skipped_step = Some(step);
-            match self.run_steps() {
-                Ok((genesis, share)) => {
-                    let network_id = genesis.compute_network_id();
-                    self.load_or_create_message(|| Ok(Confirmation { network_id }))?;
-                    return Ok((genesis, share));
-                }
-                Err(Interruption::Waiting { step, missing_members })
-                    if matches!(interruption, Interruption::Failed(_))
-                        && !missing_members.contains(&own_index) =>
-                {
-                    interruption = Interruption::Waiting { step, missing_members };
-                }
-                Err(_) => {}
+        self.is_replay = true;
+        match self.run_steps() {
+            Ok((genesis, share)) => {
+                let network_id = genesis.compute_network_id();
+                self.load_or_create_message(|| Ok(Confirmation { network_id }))?;
+                Ok((genesis, share))
             }
+            Err(Interruption::Waiting { step, missing_members })
+                if !missing_members.contains(&own_index) =>
+            {
+                Err(Interruption::Waiting { step, missing_members })
+            }
+            Err(_) => Err(cause),
         }
-        Err(interruption)
     }
 
     fn run_steps(&self) -> Result<(Genesis, SecretShare), Interruption> {
@@ -199,7 +193,7 @@ impl<'a> Attempt<'a> {
         dealings: &Messages<Dealing>,
         answers: Option<&Messages<Answer>>,
     ) -> Result<Result<Outcome, Vec<ValidatorIndex>>, CeremonyError> {
-        if self.skipped_step.is_some() {
+        if self.is_replay {
             return self.participant.compute_outcome(commitments, dealings, answers);
         }
         let path = self.path.join(answers.map_or("outcome.key", |_| "answered-outcome.key"));
@@ -231,7 +225,7 @@ impl<'a> Attempt<'a> {
         create_body: impl FnOnce() -> Result<B, CeremonyError>,
         find_faults: impl FnOnce(&Messages<B>) -> Result<Faults, CeremonyError>,
     ) -> Result<Messages<B>, Interruption> {
-        if self.skipped_step.is_some() {
+        if self.is_replay {
             return self.collect_messages(authors, find_faults);
         }
         let message = self.load_or_create_message(create_body)?;
@@ -252,11 +246,13 @@ impl<'a> Attempt<'a> {
         authors: Vec<ValidatorIndex>,
         find_faults: impl FnOnce(&Messages<B>) -> Result<Faults, CeremonyError>,
     ) -> Result<Messages<B>, Interruption> {
-        let Participant { plan, index: own_index, .. } = self.participant;
+        let plan = self.participant.plan;
         let mut messages = Messages(vec![None; plan.bounds.validator_count]);
         let (mut faults, mut missing_members) = (Faults::new(), Vec::new());
         for author in authors {
-            let is_skipped = author == own_index && self.skipped_step == Some(B::STEP);
+            let is_skipped = self.is_replay
+                && self.agreed_exclusions.contains(&author)
+                && self.exchange.has_marker_copy::<B>(author);
             match if is_skipped { Slot::Absent } else { self.exchange.load_slot(author)? } {
                 Slot::Message(message) => messages.0[usize::from(author)] = Some(message),
                 Slot::Absent => drop(faults.insert(author, Misbehavior::Absent)),

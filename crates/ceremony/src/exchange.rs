@@ -58,6 +58,16 @@ impl Exchange {
         self.directory.join(B::STEP).join(format!("{author}.json"))
     }
 
+    /// No member writes this file, so it also reaches an exchange that has its author's late message.
+    fn get_marker_copy_path<B: Body>(&self, author: ValidatorIndex) -> PathBuf {
+        self.directory.join(B::STEP).join(format!("{author}.absent.json"))
+    }
+
+    /// Returns whether `author` was marked absent, whatever its slot holds in this exchange.
+    pub fn has_marker_copy<B: Body>(&self, author: ValidatorIndex) -> bool {
+        self.get_marker_copy_path::<B>(author).exists()
+    }
+
     /// Writes `message` unless the exchange already has it, or marks its author absent.
     pub fn publish_message<B: Body>(
         &self,
@@ -82,6 +92,7 @@ impl Exchange {
         let mut marked = Vec::new();
         for &author in members {
             if !matches!(self.load_slot::<B>(author), Ok(Slot::Message(_))) {
+                save_json(&self.get_marker_copy_path::<B>(author), &AbsenceMarker::Absent)?;
                 save_json(&self.get_message_path::<B>(author), &AbsenceMarker::Absent)?;
                 marked.push(author);
             }

@@ -167,8 +167,7 @@ fn more_than_f_plus_k_exclusions_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "start again")]
-fn known_issue_two_late_members_with_one_exchange_are_told_to_start_again() {
+fn two_late_members_with_one_exchange_finish() {
     let fixture = Fixture::new();
     for index in [4, 5] {
         fixture.run_member(index).unwrap();
@@ -178,12 +177,10 @@ fn known_issue_two_late_members_with_one_exchange_are_told_to_start_again() {
     }
     run_members(&fixture, 0..4, "");
     fixture.run_with_plan("skip --step dealing --without 4,5").unwrap();
-    fixture.complete_without(&[0, 1, 2, 3], "4,5");
+    let network = fixture.complete_without(&[0, 1, 2, 3], "4,5");
     for index in [4, 5] {
         fs::remove_file(fixture.get_path(format!("exchange/dealing/{index}.json"))).unwrap();
     }
     run_members(&fixture, 4..6, "");
-    if let Err(error) = fixture.run_with_plan("run --directory ROOT/5 --without 4,5") {
-        panic!("{error}");
-    }
+    assert_eq!(fixture.complete_without(&[5, 4, 0, 1], "4,5").id, network.id);
 }
