@@ -16,8 +16,8 @@ use pelham_tls::{
     stream::{self, Connection, MessageReader, MessageWriter, Protocol},
 };
 use pelham_types::{
-    AccountId, CertifiedConfiguration, ClientKeys, CommitteeProof, Configuration, Digest,
-    HeaderProof, Height, Network, ProofError, ValidatorIndex,
+    AccountId, CertifiedConfiguration, ClientKeys, Configuration, Digest, HeaderProof, Height,
+    Network, ProofError, ValidatorIndex,
     client_protocol::{ClientRequest, MAX_MESSAGE_BYTES, ServerMessage},
     wire,
 };
@@ -34,9 +34,6 @@ use crate::{
 
 /// The time after which the other keys are probed, if some validators refuse and none accepts.
 const OTHER_KEYS_DELAY: Duration = Duration::from_secs(1);
-/// The first byte of the committee protocol's `ExchangeProofs`, and of its response. An optional
-/// proof follows in both.
-const PROOF_EXCHANGE_TAG: u8 = 0;
 
 /// For each validator whose last handshake gave a verdict on the key, whether that was a refusal.
 type Refusals = BTreeMap<ValidatorIndex, bool>;
@@ -341,30 +338,6 @@ impl Endpoint {
         let connection =
             stream::connect_with_protocol(Protocol::Stream, source_ip, &address, identity, None);
         self.exchange_configuration(connection.await.ok()?).await
-    }
-
-    /// Connects to the key that a later epoch lists for `validator`, if its listener proves one. A
-    /// refused `identity` gets no configuration, but any key gets the committee's proof.
-    pub async fn connect_to_successor(
-        &self,
-        identity: &Identity,
-        validator: ValidatorIndex,
-    ) -> Option<Result<Connection, NetworkError>> {
-        let ((address, _), source_ip) =
-            (self.resolve_validator(validator).ok()?, self.options.source_ip);
-        let connection =
-            stream::connect_with_protocol(Protocol::Committee, source_ip, &address, identity, None);
-        let (mut reader, mut writer) = connection.await.ok()?.split(MAX_MESSAGE_BYTES);
-        writer.write_message(&[PROOF_EXCHANGE_TAG, 0]).await.ok()?;
-        let response = reader.read_message().await.ok()??;
-        let proof: Option<CommitteeProof> =
-            wire::decode_versioned(PROOF_EXCHANGE_TAG, &response).ok()?;
-        let known_number = self.get_configuration().committee.epoch.get_number();
-        let proof = proof.filter(|proof| proof.get_epoch_number() > known_number)?;
-        proof.verify_commitment(&self.network.id).ok()?;
-        self.verify_header(&proof.proof).await.ok()?;
-        let key = proof.committee.epoch.validator_set.get_validator(validator)?.validator_key.0;
-        Some(stream::connect_from(source_ip, &address, identity, &key).await)
     }
 
     /// Requests the configuration on `connection`, and adopts it.

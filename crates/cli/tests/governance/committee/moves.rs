@@ -239,10 +239,8 @@ fn restart_for_rotated_keys_keeps_the_recover_flag_until_the_restart_check_has_p
     assert_eq!(results, [true, true]);
 }
 
-/// See `journal/revoked-key-after-moves.md`.
 #[test]
-#[should_panic(expected = "the revocation is not recognized")]
-fn known_issue_revoked_key_gets_unknown_after_validators_have_moved() {
+fn revoked_key_is_refused_after_validators_have_moved() {
     let mut test = TestCluster::start();
     (3..6).for_each(|index| _ = move_validator(&mut test, index));
     test.apply_change("member revoke-key --member 1");

@@ -4,14 +4,17 @@
 //! certified configuration lists it as revoked, or if f + k + 1 validators, and at least n - q + 1,
 //! refuse it in one probe. Silence and failed connections decide nothing.
 
+mod committee;
+
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use pelham_crypto::signature::{PublicKey, SigningKey};
-use pelham_tls::{Identity, NetworkError};
+use pelham_tls::Identity;
 use pelham_types::{AccountId, ClientKeys, Configuration, MemberSet};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::committee::ProvedCommittee;
 use crate::{endpoint::Endpoint, read::count_required_claims};
 
 /// A validator may refuse a new key for this long, until it has executed the block that adds it.
@@ -53,11 +56,12 @@ struct KeyFollower {
     endpoint: Arc<Endpoint>,
     /// The account whose keys may be used, or `None` while the client searches for its account.
     owner: Option<AccountId>,
+    committee: ProvedCommittee,
 }
 
 /// Switches `endpoint` to each successor of its key, and publishes its [`KeyStatus`].
 pub(crate) async fn follow_keys(endpoint: Arc<Endpoint>, owner: Option<AccountId>) {
-    let follower = KeyFollower { endpoint, owner };
+    let follower = KeyFollower { endpoint, owner, committee: ProvedCommittee::default() };
     let endpoint = &*follower.endpoint;
     loop {
         let key = endpoint.get_credentials().key.get_public_key();
@@ -106,7 +110,9 @@ impl KeyFollower {
             let mut probes =
                 stream::iter(candidates).map(probe_key).buffer_unordered(MAX_CONCURRENT_PROBES);
             let (mut is_used_key_refused, mut are_all_refused) = (is_used_key_revoked, true);
+            let mut has_undecided_probe = false;
             while let Some((key, result)) = probes.next().await {
+                has_undecided_probe |= result == ProbeResult::Undecided;
                 let is_refused = matches!(result, ProbeResult::Refused(_));
                 if key.get_public_key() == used_key {
                     is_used_key_refused = is_refused;
@@ -118,6 +124,9 @@ impl KeyFollower {
                     return SearchResult::Successor(keys.into());
                 }
                 are_all_refused &= is_refused;
+            }
+            if has_undecided_probe && self.committee.fetch_successor(&self.endpoint).await {
+                continue;
             }
             if !is_used_key_refused {
                 return SearchResult::Unchanged;
@@ -147,14 +156,11 @@ impl KeyFollower {
         let probe_validator = |validator| async move {
             // A validator that accepts the predecessor has not executed the block that adds `key`.
             if let Some(predecessor) = predecessor
-                && endpoint.connect_as(predecessor, validator).await.is_ok()
+                && self.committee.connect_validator(endpoint, predecessor, validator).await.is_ok()
             {
                 return ProbeResult::Undecided;
             }
-            let mut result = endpoint.connect_as(identity, validator).await;
-            if result.as_ref().is_err_and(NetworkError::is_key_mismatch) {
-                result = endpoint.connect_to_successor(identity, validator).await.unwrap_or(result);
-            }
+            let result = self.committee.connect_validator(endpoint, identity, validator).await;
             let refusal = ProbeResult::Refused(MemberSet::from_iter([validator]));
             match result {
                 Ok(connection) => match endpoint.exchange_configuration(connection).await {
