@@ -54,8 +54,8 @@ pub struct LoadOptions {
     /// The most transfers in one bundle; 1 gives each transfer its own signature
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub bundle_size: Option<u16>,
-    /// Drop each transfer that its client refuses as overload, instead of waiting
-    #[arg(long, conflicts_with = "interface")]
+    /// Drop each transfer that its client or connector refuses as overload, instead of waiting
+    #[arg(long)]
     pub shed: bool,
     /// Look up this many submitted transfers per second during the load
     #[arg(long, value_name = "RATE", default_value_t = 0)]

@@ -1,15 +1,21 @@
 //! The interface `iso20022`: each bank pays by pacs.008 through its connector, and reads through it.
 //!
-//! The connectors are the product's server, on loopback, in this process. Each request has one message.
+//! The connectors are the product's server, on loopback, on the threads `clients` of this process. The
+//! banks' own systems run on the threads `callers`. Each request has one message.
 
 mod http;
 mod message;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use bytes::Bytes;
 use http_body_util::BodyExt;
 use pelham_client::{Client, Cursor, Lookup, ReadOptions};
 use pelham_connector::http::{
@@ -19,26 +25,37 @@ use pelham_payments::Settler;
 use pelham_types::{AccountId, IdElement, IdElements, Outcome, TransferId};
 use serde::Deserialize;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    runtime::{Builder, Handle, Runtime},
     task::JoinSet,
-    time::sleep,
+    time::{Instant, sleep},
 };
 
-use self::http::HttpClient;
+use self::http::{HttpClient, MessageResponse};
 pub use self::message::{MIN_MESSAGE_BYTES, format_message};
 use super::{EXPIRY, Verdict};
-use crate::workload::Submission;
+use crate::{statistics::Counters, workload::Submission};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// The connector's `Retry-After`.
+/// The wait after a failed request or a pending status.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The time within which an overloaded connector must refuse.
+const MAX_REFUSAL_TIME: Duration = Duration::from_millis(100);
 
 /// One bank's connector. Dropping it stops the server.
 pub struct Connector {
     client: Client,
     http: HttpClient,
-    request_permits: Arc<Semaphore>,
+    counts: RequestCounts,
     _server: JoinSet<()>,
+}
+
+#[derive(Default)]
+struct RequestCounts {
+    refused: AtomicU64,
+    /// Those of `refused` that took over [`MAX_REFUSAL_TIME`].
+    refused_late: AtomicU64,
+    /// Without a response, with another error status, or with the status PDNG.
+    failed: AtomicU64,
 }
 
 /// The fields of a streamed transfer that the creditor checks.
@@ -47,6 +64,20 @@ struct Event<'a> {
     debtor: AccountId,
     uetr: Option<TransferId>,
     payload_base64: Option<&'a str>,
+}
+
+/// Runs `task` on the threads `callers`, so that its CPU time is reported apart from the connectors'.
+/// Dropping the future cancels it.
+pub async fn run_as_caller(task: impl Future<Output = ()> + Send + 'static) {
+    // Its threads inherit the priority of the clients' thread that first gets here.
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(Handle::current().metrics().num_workers());
+        builder.thread_name("callers").enable_all().build().expect("threads can be created")
+    });
+    let mut tasks = JoinSet::new();
+    tasks.spawn_on(task, RUNTIME.handle());
+    tasks.join_all().await;
 }
 
 impl Connector {
@@ -67,8 +98,7 @@ impl Connector {
         let (server, mut task) = (Server::bind(client.clone(), &options)?, JoinSet::new());
         let http = HttpClient::new(server.get_address(), &std::fs::read_to_string(token_path)?)?;
         task.spawn(server.serve_until(std::future::pending()));
-        let request_permits = Arc::new(Semaphore::new(DEFAULT_MAX_PENDING_TRANSFERS as usize));
-        Ok(Self { client, http, request_permits, _server: task })
+        Ok(Self { client, http, counts: RequestCounts::default(), _server: task })
     }
 
     /// Does what `pelham register UETR` does when a bank joins. If that fails, its messages get CH21.
@@ -77,35 +107,63 @@ impl Connector {
         settler.register_elements(IdElements::from_fn(|_| Some(IdElement::Uetr))).await.ok();
     }
 
-    /// Waits until the connector admits one more message.
-    pub async fn reserve_request(&self) -> OwnedSemaphorePermit {
-        self.request_permits.clone().acquire_owned().await.expect("the semaphore is never closed")
-    }
-
-    /// Sends the message until it has a final status. Returns `None` if it was rejected without an entry.
-    pub async fn settle_message(&self, submission: &Submission) -> Option<(Cursor, Verdict)> {
-        let message = Bytes::from(format_message(self.client.get_network(), submission));
-        loop {
-            match self.post_message(submission, message.clone()).await {
-                Ok(receipt) => return receipt,
-                Err(_) => sleep(RETRY_INTERVAL).await,
-            }
+    /// Adds this connector's refusals and failures to `counters`.
+    pub fn add_counters(&self, counters: &mut Counters) {
+        for (name, count) in [
+            ("http_refusal_count", &self.counts.refused),
+            ("http_late_refusal_count", &self.counts.refused_late),
+            ("http_failure_count", &self.counts.failed),
+        ] {
+            *counters.entry(name.into()).or_default() += count.load(Ordering::Relaxed);
         }
     }
 
-    async fn post_message(
+    /// Sends the message until it has a final status, or until a 429 if `is_shedding`. Calls
+    /// `set_admitted(true)` before each request, and `set_admitted(false)` after a 429. Returns `None`
+    /// if the message got no entry.
+    pub async fn settle_message(
         &self,
         submission: &Submission,
-        message: Bytes,
+        is_shedding: bool,
+        set_admitted: impl Fn(bool),
+    ) -> Option<(Cursor, Verdict)> {
+        let mut may_have_entry = false;
+        loop {
+            let message = format_message(self.client.get_network(), submission);
+            if !may_have_entry {
+                set_admitted(true);
+            }
+            let sent_at = Instant::now();
+            let result = match self.http.post_message(message.into()).await {
+                Ok(MessageResponse::Report(report)) => self.read_report(submission, &report).await,
+                Ok(MessageResponse::Refused(delay)) => {
+                    let is_late = sent_at.elapsed() > MAX_REFUSAL_TIME;
+                    self.counts.refused.fetch_add(1, Ordering::Relaxed);
+                    self.counts.refused_late.fetch_add(is_late.into(), Ordering::Relaxed);
+                    if !may_have_entry {
+                        set_admitted(false);
+                        (!is_shedding).then_some(())?;
+                    }
+                    sleep(delay).await;
+                    continue;
+                }
+                Err(error) => Err(error),
+            };
+            if let Ok(receipt) = result {
+                return receipt;
+            }
+            self.counts.failed.fetch_add(1, Ordering::Relaxed);
+            may_have_entry = true;
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn read_report(
+        &self,
+        submission: &Submission,
+        report: &[u8],
     ) -> Result<Option<(Cursor, Verdict)>> {
-        let body = self
-            .http
-            .send_request("/v1/iso20022", Some(message))
-            .await?
-            .collect()
-            .await?
-            .to_bytes();
-        let report = str::from_utf8(&body)?;
+        let report = str::from_utf8(report)?;
         if report.contains(">RJCT<") {
             return Box::pin(self.find_rejection(submission)).await;
         }
@@ -132,7 +190,9 @@ impl Connector {
         mut on_delivery: impl FnMut(AccountId, TransferId),
     ) -> Result<()> {
         let path = "/v1/stream?direction=incoming&payloads=true&rejected=true";
-        let (mut body, mut buffer) = (self.http.send_request(path, None).await?, Vec::new());
+        let response = self.http.open_stream(path).await?;
+        ensure!(response.status().is_success(), "the connector answered {}", response.status());
+        let (mut body, mut buffer) = (response.into_body(), Vec::new());
         while let Some(frame) = body.frame().await {
             buffer.extend_from_slice(&frame?.into_data().unwrap_or_default());
             let length =
