@@ -51,7 +51,7 @@ type BlockIds = HashMap<u32, (AccountId, TransferId)>;
 /// Begins the submissions of one process. Clones share everything.
 #[derive(Clone)]
 pub struct Settler {
-    client: Client,
+    pub(crate) client: Client,
     heights: Arc<HeightTracker>,
     pub(crate) registry: Arc<Registry>,
     stall_monitor: Arc<StallMonitor>,
@@ -232,6 +232,7 @@ impl Submission {
         let result = self.run_until_deadline(tokio::task::unconstrained(pending)).await;
         if let Some(TransferResult::Certified(entry) | TransferResult::Conflict(entry)) = &result {
             self.settler.heights.record_header(entry.get_header());
+            self.get_client().record_nonce_time(entry, self.started_at);
         }
         result.unwrap_or(TransferResult::Unknown)
     }

@@ -11,6 +11,7 @@ mod examples;
 mod exceptions;
 mod files;
 mod finality;
+mod freshness;
 mod generated_clients;
 mod http;
 mod identity;

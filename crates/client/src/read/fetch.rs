@@ -54,6 +54,8 @@ pub(super) struct Fetch<'a> {
     in_flight: MemberSet,
     /// The validators that have sent a valid answer. They are not asked again.
     pub answered: MemberSet,
+    /// Whether the first answer may be a proof, so that only one validator is asked for it.
+    may_get_proof: bool,
     /// The explanation for a timeout.
     cause: String,
 }
@@ -112,12 +114,18 @@ impl<'a> Fetch<'a> {
             responses,
             in_flight: MemberSet::default(),
             answered,
+            may_get_proof: true,
             cause,
         }
     }
 
     pub fn with_part(self, part: Option<&'a Part<'a>>) -> Self {
         Self { part, ..self }
+    }
+
+    /// Asks for all answers from the start, which saves a round trip and a hedge delay.
+    pub fn without_proofs(self) -> Self {
+        Self { may_get_proof: false, ..self }
     }
 
     /// Makes this fetch part of a read that started earlier.
@@ -137,8 +145,10 @@ impl<'a> Fetch<'a> {
             return Err(ReadError::UnknownValidator(validator));
         }
         let (mut missing_count, answer_count) = (1, self.answered.len());
-        if answer_count > 0 {
+        if answer_count > 0 || !self.may_get_proof {
             missing_count = target_count.saturating_sub(answer_count).max(1);
+        }
+        if answer_count > 0 {
             self.cause = format!("only {answer_count} of {target_count} validators agreed");
         }
         let (deadline, peers, reader) = (self.deadline, self.peers, self.reader);

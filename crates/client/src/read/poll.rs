@@ -4,6 +4,9 @@
 //! clocks can move. So a poll raises the known height to the highest of f + 2k + 1 claims, and
 //! is repeated if that height reveals another committee. See `journal/tight-committee-reads.md` for
 //! a committee whose quorum is smaller.
+//!
+//! A busy debtor needs no claims. An entry with a random nonce is in a block that was decided after the
+//! nonce was drawn, so it shows all that a poll at that time would. See `journal/connector-freshness.md`.
 
 use std::{
     sync::{Arc, Weak, atomic::Ordering},
@@ -19,7 +22,7 @@ use tokio::{
 };
 
 use super::Reader;
-use crate::ReadError;
+use crate::{CertifiedEntry, Client, ReadError};
 
 /// The wait of a strict poll for more claims than it needs. It ends only in an outage.
 const FURTHER_CLAIMS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,6 +39,8 @@ pub(super) struct Poller {
     /// The same for a *strict* poll, which serves callers that accept no age. Its validators first
     /// await the certificates of what they have signed, so it covers receipts that others have just sent.
     strict_started_at: Mutex<Option<Instant>>,
+    /// The latest time at which the nonce of a certified entry was not yet drawn.
+    nonce_time: Mutex<Option<Instant>>,
     /// Held during a poll.
     poll_permit: Semaphore,
     /// Held by the background poll, and by the background read of the configuration.
@@ -45,14 +50,21 @@ pub(super) struct Poller {
 impl Poller {
     pub fn new(reader: Weak<Reader>) -> Self {
         let task_permits = [(); 2].map(|()| Arc::new(Semaphore::new(1)));
-        let (started_at, strict_started_at) = Default::default();
-        Self { reader, started_at, strict_started_at, poll_permit: Semaphore::new(1), task_permits }
+        let (started_at, strict_started_at, nonce_time) = Default::default();
+        let poll_permit = Semaphore::new(1);
+        Self { reader, started_at, strict_started_at, nonce_time, poll_permit, task_permits }
     }
 
     /// Returns whether a successful poll started at most `max_age` before `time`.
     fn is_recent(&self, max_age: Duration, time: Instant) -> bool {
         let started_at = if max_age.is_zero() { &self.strict_started_at } else { &self.started_at };
         started_at.lock().is_some_and(|started_at| time.duration_since(started_at) <= max_age)
+    }
+
+    /// Returns `nonce_time`, if it is at most `max_age` before `time`. It never replaces a strict poll.
+    fn find_nonce_time(&self, max_age: Duration, time: Instant) -> Option<Instant> {
+        let is_recent = |nonce_time: &Instant| time.duration_since(*nonce_time) <= max_age;
+        self.nonce_time.lock().filter(|_| !max_age.is_zero()).filter(is_recent)
     }
 
     /// Runs `task` in the background, unless an earlier one still holds `permits`.
@@ -65,6 +77,18 @@ impl Poller {
             && let Some(task) = self.reader.upgrade().map(task)
         {
             tokio::spawn(async move { (task.await, permit).0 });
+        }
+    }
+}
+
+impl Client {
+    /// States that the [nonce](crate::Transfer::with_nonce) of the submission whose result is `entry` was
+    /// drawn after `time`. If [`CertifiedEntry::is_own`], that replaces a poll of the validators at `time`.
+    pub fn record_nonce_time(&self, entry: &CertifiedEntry, time: Instant) {
+        if entry.is_own() {
+            self.reader.record_height(entry.get_header().height);
+            let mut nonce_time = self.reader.poller.nonce_time.lock();
+            *nonce_time = (*nonce_time).max(Some(time));
         }
     }
 }
@@ -113,6 +137,11 @@ impl Reader {
         let permit = timeout_at(deadline, self.poller.poll_permit.acquire()).await;
         let _permit = permit.map_err(|_| self.build_timeout_error(cause))?;
         while !self.poller.is_recent(max_age, called_at) {
+            if let Some(nonce_time) = self.poller.find_nonce_time(max_age, called_at) {
+                self.prove_configuration(deadline).await?;
+                *self.poller.started_at.lock() = Some(nonce_time);
+                break;
+            }
             if !self.endpoint.is_configuration_proved(1) {
                 // Too few validators may be left at the addresses of the genesis.
                 self.read_configuration(0, None, deadline).await?;
@@ -157,7 +186,7 @@ impl Reader {
             true => ClientRequest::SignedHeader,
             false => ClientRequest::Header { height: None, min_height: 0 },
         };
-        let mut fetch = self.start_fetch(request, None).with_deadline(deadline);
+        let mut fetch = self.start_fetch(request, None).with_deadline(deadline).without_proofs();
         let bounds = self.endpoint.network.bounds;
         let required_count = self.get_poll_claim_count();
         // That many include an honest signer of every certificate, and q always suffice.
