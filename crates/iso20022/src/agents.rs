@@ -13,7 +13,7 @@ use roxmltree::Node;
 
 use crate::{
     Reason, Rejection,
-    document::{find_element, find_text, get_text},
+    document::{find_element, find_text, has_text},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
@@ -295,7 +295,7 @@ impl Institution {
     }
 
     fn parse_agent(agent: Node, role: &'static str) -> Option<Self> {
-        get_text(agent)?;
+        has_text(agent).then_some(())?;
         let identification = find_element(agent, "FinInstnId");
         if identification.is_none() && ["Dbtr", "Cdtr"].contains(&role) {
             return None;

@@ -2,6 +2,7 @@
 
 use std::{borrow::Cow, ops::Range};
 
+use memchr::memmem;
 use pelham_crypto::{Digest, hash_bytes};
 use roxmltree::{Document, Node, ParsingOptions};
 use xmlparser::{ElementEnd, Token, Tokenizer};
@@ -11,7 +12,7 @@ use crate::MessageError;
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 8 * 1024 * 1024;
 
-/// The tree builder recurses once for each level.
+/// [`hash_content`] recurses once for each level.
 const MAX_DEPTH: usize = 40;
 /// The tree builder's time is quadratic in an element's attributes and in-scope namespaces.
 const MAX_OPEN_ATTRIBUTES: usize = 64;
@@ -65,11 +66,45 @@ fn find_leading_header(text: &str) -> Option<Range<usize>> {
 }
 
 /// Checks the limits and builds the tree.
+///
+/// Tokenizing takes most of the time, so [`check_limits`] does it a second time only for a document
+/// that is refused, or that cheap bounds do not show to be within the limits.
 pub(crate) fn parse_document(text: &str) -> Result<Document<'_>, MessageError> {
-    check_limits(text)?;
-    let options = ParsingOptions { nodes_limit: MAX_NODE_COUNT, ..ParsingOptions::default() };
-    Document::parse_with_options(text, options)
-        .map_err(|error| MessageError::NotWellFormed(error.to_string()))
+    let declaration_count = memmem::find_iter(text.as_bytes(), "xmlns").count();
+    // The tree builder has no limit on one element's namespaces.
+    let is_checked = declaration_count > MAX_OPEN_ATTRIBUTES || !has_valid_prolog(text);
+    if is_checked {
+        check_limits(text)?;
+    }
+    let options = ParsingOptions {
+        nodes_limit: MAX_NODE_COUNT,
+        attributes_limit: MAX_OPEN_ATTRIBUTES as u32,
+        ..ParsingOptions::default()
+    };
+    let result = Document::parse_with_options(text, options);
+    let is_within_limits = |document: &Document| {
+        fits_limits(document.root_element(), MAX_DEPTH, MAX_OPEN_ATTRIBUTES - declaration_count)
+    };
+    if !is_checked && !result.as_ref().is_ok_and(is_within_limits) {
+        check_limits(text)?;
+    }
+    result.map_err(|error| MessageError::NotWellFormed(error.to_string()))
+}
+
+/// The tree builder accepts any values in the XML declaration.
+fn has_valid_prolog(text: &str) -> bool {
+    Tokenizer::from(text).next().is_some_and(|token| token.is_ok())
+}
+
+/// Returns whether no path from `element` has over `max_depth` elements or `max_attributes` attributes,
+/// apart from namespace declarations.
+fn fits_limits(element: Node, max_depth: usize, max_attributes: usize) -> bool {
+    let depth = max_depth.checked_sub(1);
+    let attribute_count = max_attributes.checked_sub(element.attributes().len());
+    depth.zip(attribute_count).is_some_and(|(depth, attribute_count)| {
+        let mut children = element.children().filter(Node::is_element);
+        children.all(|child| fits_limits(child, depth, attribute_count))
+    })
 }
 
 /// Tokenizes `text` without recursion, and refuses what would be expensive to build.
@@ -121,19 +156,35 @@ pub(crate) fn find_element<'a, 'input>(
     element: Node<'a, 'input>,
     path: &str,
 ) -> Option<Node<'a, 'input>> {
-    path.split('/').try_fold(element, |parent, name| iter_children(parent, name).next())
+    // `str::split` takes longer than the search.
+    path.as_bytes().split(|byte| *byte == b'/').try_fold(element, |parent, name| {
+        parent.children().find(|child| get_name(*child).as_bytes() == name)
+    })
 }
 
 /// Returns the trimmed text of `element`, unless it is empty. Comments may interrupt it. An
 /// overlong text is cut and ends in `...`, which makes it invalid as any value.
 pub(crate) fn get_text(element: Node) -> Option<String> {
-    let text_nodes = element.descendants().filter(Node::is_text);
-    let text: String = text_nodes.filter_map(|node| node.text()).collect();
+    let mut parts = iter_texts(element);
+    let text = match (parts.next()?, parts.next()) {
+        (only, None) => Cow::from(only),
+        (first, Some(second)) => [first, second].into_iter().chain(parts).collect(),
+    };
     let text = text.trim();
-    match text.char_indices().nth(MAX_VALUE_LENGTH) {
+    let may_be_overlong = text.len() > MAX_VALUE_LENGTH;
+    match may_be_overlong.then(|| text.char_indices().nth(MAX_VALUE_LENGTH)).flatten() {
         Some((end, _)) => Some(format!("{}...", &text[..end])),
         None => (!text.is_empty()).then(|| text.to_owned()),
     }
+}
+
+/// Returns whether [`get_text`] would return a text.
+pub(crate) fn has_text(element: Node) -> bool {
+    iter_texts(element).any(|text| !text.trim_start().is_empty())
+}
+
+fn iter_texts<'a>(element: Node<'a, '_>) -> impl Iterator<Item = &'a str> {
+    element.descendants().filter(Node::is_text).filter_map(|node| node.text())
 }
 
 /// Returns the trimmed text at `path`, unless it is absent or empty.
@@ -167,9 +218,69 @@ fn append_content(parent: Node, ignored_names: &[&str], content: &mut String) {
         if child.is_text() {
             content.push_str(child.text().unwrap_or_default().trim());
         } else if child.is_element() && !ignored_names.contains(&get_name(child)) {
-            content.extend(["\x01", get_name(child), "\x02", get_currency(child).unwrap_or("")]);
+            content.push('\x01');
+            content.push_str(get_name(child));
+            content.push('\x02');
+            content.push_str(get_currency(child).unwrap_or(""));
             append_content(child, ignored_names, content);
             content.push('\x03');
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const PACS009: &str = include_str!("../../../examples/messages/pacs009.xml");
+
+    /// Asserts that [`parse_document`] refuses exactly what either of the two parsers refuses.
+    fn assert_equal_refusal(text: &str) {
+        let expected = check_limits(text).and_then(|()| {
+            let result = Document::parse(text).map(drop);
+            result.map_err(|error| MessageError::NotWellFormed(error.to_string()))
+        });
+        assert_eq!(parse_document(text).map(drop), expected, "{text}");
+    }
+
+    #[test]
+    fn each_limit_is_exact() {
+        let list_attributes = |name: &str, count| {
+            String::from_iter((0..count).map(|index| format!(" {name}{index}='u'")))
+        };
+        for count in 0..70 {
+            let [plain, namespaces] = ["a", "xmlns:a"].map(|name| list_attributes(name, count));
+            assert_equal_refusal(&("<a>".repeat(count) + &"</a>".repeat(count)));
+            assert_equal_refusal(&format!("<a{plain}/>"));
+            assert_equal_refusal(&format!("<a{namespaces}/>"));
+            assert_equal_refusal(&format!("<a{plain}><b{namespaces}/></a>"));
+            assert_equal_refusal(&format!("<a{namespaces}><b{namespaces}/></a>"));
+            assert_equal_refusal(&format!("<a><b{plain}/><b{namespaces}/></a>"));
+        }
+    }
+
+    #[test]
+    fn a_malformed_declaration_is_refused() {
+        for values in ["version='2.0'", "version='1.0' encoding='&'", "version='1.0' standalone=''"]
+        {
+            assert!(parse_document(&format!("<?xml {values}?><a/>")).is_err(), "{values}");
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn a_mutated_message_is_refused_as_by_both_parsers(
+            start in 0..PACS009.len(),
+            length in 0..4usize,
+            replacement in r#"([<>/!?&;:="'a1é\x01 .-]|<!--|-->|<\?(xml|a)|\?>|<!\[CDATA\[|]]>|xmlns){0,4}"#,
+        ) {
+            let mut bytes = PACS009.as_bytes().to_vec();
+            bytes.splice(start..bytes.len().min(start + length), replacement.bytes());
+            assert_equal_refusal(&String::from_utf8_lossy(&bytes));
         }
     }
 }

@@ -20,6 +20,9 @@ pub const LOST_KEY_DETAIL: &str =
     "the key of the earlier payment is lost, so only its references and values were compared";
 const LOST_NOTICE_KEY_DETAIL: &str = "nothing was sent again; the key of the earlier notice is lost, so its content was not compared";
 
+/// Suffices for the report of one settled transaction.
+const TYPICAL_REPORT_BYTES: usize = 1280;
+
 const STATUS_CODES: [&str; 4] = ["ACSC", "ACTC", "PDNG", "RJCT"];
 
 /// A transaction's status.
@@ -155,7 +158,7 @@ impl StatusReport {
 
     /// Returns the XML document, with the given `MsgId` and creation time.
     pub fn to_xml(&self, id: &str, created_at_ms: u64) -> Vec<u8> {
-        let mut output = Vec::new();
+        let mut output = Vec::with_capacity(TYPICAL_REPORT_BYTES);
         self.write_document(&mut output, id, created_at_ms).expect("writing to a Vec cannot fail");
         output
     }

@@ -3,8 +3,6 @@
 //! A misspelled, repeated or foreign element could make this parser and the creditor's read
 //! different payments from the same bytes, so each is refused.
 
-use std::collections::HashSet;
-
 use roxmltree::Node;
 
 use crate::{
@@ -214,7 +212,6 @@ fn check_element(
         Text => &[],
         Children(rows) => rows,
     };
-    let mut seen_names = HashSet::new();
     for child in element.children() {
         if child.is_text() && !rows.is_empty() && !child.text().unwrap_or("").trim().is_empty() {
             return Err(reject_element(element, "has text outside its child elements"));
@@ -228,9 +225,9 @@ fn check_element(
         if child.tag_name().namespace() != namespace {
             return Err(reject_element(child, "has another namespace than the message"));
         }
-        // `BIC` is the earlier name of `BICFI`.
-        let name = Some(get_name(child)).filter(|name| *name != "BIC").unwrap_or("BICFI");
-        if !is_repeatable && !seen_names.insert(name) {
+        // Each name that may not repeat is searched at most twice, so the time is linear.
+        let name = get_current_name(child);
+        if !is_repeatable && child.prev_siblings().skip(1).any(|x| get_current_name(x) == name) {
             return Err(reject_element(child, "is repeated; it may occur only once"));
         }
         check_element(child, content, namespace)?;
@@ -238,11 +235,26 @@ fn check_element(
     Ok(())
 }
 
+/// `BIC` is the earlier name of `BICFI`.
+fn get_current_name<'input>(element: Node<'_, 'input>) -> &'input str {
+    Some(get_name(element)).filter(|name| *name != "BIC").unwrap_or("BICFI")
+}
+
 /// Returns the content of the child `name`, and whether it may repeat.
 fn find_rule(rows: &[(&str, Content)], name: &str) -> Option<(Content, bool)> {
+    let name = name.as_bytes();
     rows.iter().find_map(|(names, content)| {
-        let rule = names.split(' ').find(|rule| rule.trim_end_matches('*') == name)?;
-        Some((*content, rule.ends_with('*')))
+        let names = names.as_bytes();
+        let starts = memchr::memchr_iter(*name.first()?, names);
+        starts.filter(|&start| start == 0 || names[start - 1] == b' ').find_map(|start| match names
+            [start..]
+            .strip_prefix(name)?
+            .first()
+        {
+            None | Some(b' ') => Some((*content, false)),
+            Some(b'*') => Some((*content, true)),
+            Some(_) => None,
+        })
     })
 }
 

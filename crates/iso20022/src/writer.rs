@@ -4,38 +4,66 @@ use std::io::{Error, Result, Write};
 
 use jiff::Timestamp;
 use pelham_types::{Currency, TransferId, client_protocol::Cursor};
-use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
+use quick_xml::escape::partial_escape;
 use uuid::{Variant, Version};
 
 /// The length of the schemas' `Max35Text`.
 pub(crate) const MAX_REFERENCE_LENGTH: usize = 35;
 
-/// Writes one `Document`.
-pub(crate) struct XmlWriter<W>(quick_xml::Writer<W>);
+/// A line end, and more indentation than any message has.
+const INDENTATION: &[u8] = b"\n                                        ";
+
+/// Writes one `Document`, indented by two spaces. Element names are written unescaped.
+pub(crate) struct XmlWriter<W> {
+    output: W,
+    /// The number of open elements.
+    depth: usize,
+    /// Whether the last output was text, after which a tag starts no line.
+    is_after_text: bool,
+}
 
 impl<W: Write> XmlWriter<W> {
     /// Writes the declaration and opens the `Document` of the message type `name`.
     pub(crate) fn start_document(output: W, name: &str) -> Result<Self> {
-        let mut writer = quick_xml::Writer::new_with_indent(output, ' ', 2);
-        writer.write_event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
-        let namespace = format!("urn:iso:std:iso:20022:tech:xsd:{name}");
-        let document = BytesStart::new("Document").with_attributes([("xmlns", &*namespace)]);
-        writer.write_event(Event::Start(document))?;
-        Ok(Self(writer))
+        let mut writer = Self { output, depth: 0, is_after_text: false };
+        writer.output.write_all(br#"<?xml version="1.0" encoding="UTF-8"?>"#)?;
+        let start = br#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:"#;
+        writer.write_tag([start, name.as_bytes(), b"\">"])?;
+        Ok(Self { depth: 1, ..writer })
     }
 
     pub(crate) fn finish_document(mut self) -> Result<()> {
         self.close_path("Document")?;
-        self.0.get_mut().write_all(b"\n")
+        self.output.write_all(b"\n")
     }
 
     /// Opens each element of the slash-separated `path`.
     pub(crate) fn open_path(&mut self, path: &str) -> Result<()> {
-        path.split('/').try_for_each(|name| self.0.write_event(Event::Start(BytesStart::new(name))))
+        for name in path.as_bytes().split(|byte| *byte == b'/') {
+            self.write_tag([b"<", name, b">"])?;
+            self.depth += 1;
+        }
+        Ok(())
     }
 
     pub(crate) fn close_path(&mut self, path: &str) -> Result<()> {
-        path.rsplit('/').try_for_each(|name| self.0.write_event(Event::End(BytesEnd::new(name))))
+        for name in path.as_bytes().rsplit(|byte| *byte == b'/') {
+            self.depth -= 1;
+            self.write_tag([b"</", name, b">"])?;
+        }
+        Ok(())
+    }
+
+    fn write_tag(&mut self, parts: [&[u8]; 3]) -> Result<()> {
+        if !std::mem::take(&mut self.is_after_text) {
+            self.output.write_all(&INDENTATION[..INDENTATION.len().min(1 + 2 * self.depth)])?;
+        }
+        parts.into_iter().try_for_each(|part| self.output.write_all(part))
+    }
+
+    fn write_content(&mut self, text: &str) -> Result<()> {
+        self.is_after_text = true;
+        self.output.write_all(partial_escape(text).as_bytes())
     }
 
     /// Writes the elements of `path` around whatever `write_content` writes.
@@ -57,6 +85,9 @@ impl<W: Write> XmlWriter<W> {
         text: &str,
         max_length: usize,
     ) -> Result<()> {
+        if text.len() <= max_length && text.bytes().all(|byte| matches!(byte, b' '..=b'~')) {
+            return self.write_text(path, text);
+        }
         let characters = text.chars().take(max_length).map(|character| {
             let is_invalid = character.is_control() || matches!(character, '\u{fffe}' | '\u{ffff}');
             if is_invalid { ' ' } else { character }
@@ -71,8 +102,7 @@ impl<W: Write> XmlWriter<W> {
     }
 
     pub(crate) fn write_text(&mut self, path: &str, text: &str) -> Result<()> {
-        let escaped = BytesText::from_escaped(quick_xml::escape::partial_escape(text));
-        self.write_nested(path, |xml| xml.0.write_event(Event::Text(escaped)))
+        self.write_nested(path, |xml| xml.write_content(text))
     }
 
     pub(crate) fn write_amount(&mut self, currency: Currency, minor_units: i64) -> Result<()> {
@@ -83,10 +113,9 @@ impl<W: Write> XmlWriter<W> {
             let problem = format!("{text} has more than the 18 digits that ISO 20022 allows");
             return Err(Error::other(format!("{problem}; use the CSV or JSON format")));
         }
-        (self.0.create_element("Amt"))
-            .with_attribute(("Ccy", &*currency.code.to_string()))
-            .write_text_content(BytesText::new(&text))
-            .map(drop)
+        self.write_tag([b"<Amt Ccy=\"", currency.code.to_string().as_bytes(), b"\">"])?;
+        self.write_content(&text)?;
+        self.write_tag([b"</", b"Amt", b">"])
     }
 
     /// Writes `id` only if it is a version 4 UUID, as the schema requires of a UETR.

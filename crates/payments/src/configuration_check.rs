@@ -13,11 +13,23 @@ use pelham_iso20022::{
 };
 use pelham_types::Configuration;
 
-use crate::{Submission, legacy, message::PreparedMessage};
+use crate::{Settler, Submission, legacy, message::PreparedMessage};
 
 /// Input is accepted under a configuration that was the newest at most this long ago. It is refused
 /// only under one that was the newest after the input arrived.
 pub const MAX_CONFIGURATION_AGE: Duration = Duration::from_secs(5);
+
+impl Settler {
+    /// Keeps the configuration recent and the client's connections open, so that no payment waits for
+    /// them. Never returns.
+    pub async fn refresh_configuration(self) {
+        loop {
+            // After a failure, each request waits for a poll of its own.
+            self.client.fetch_recent_configuration(MAX_CONFIGURATION_AGE).await.ok();
+            tokio::time::sleep(MAX_CONFIGURATION_AGE / 10).await;
+        }
+    }
+}
 
 impl Submission {
     /// Confirms `checked`, the result of `check` for `configuration`, or repeats `check` for a newer
@@ -53,16 +65,10 @@ impl Submission {
         bytes: &Bytes,
         prepare: impl Fn(&Configuration) -> PreparedMessage,
     ) -> PreparedMessage {
-        if prepared.1.list_transfers().is_empty() && Request::parse(bytes).is_err() {
+        if prepared.1.iter_payloads().next().is_none() && Request::parse(bytes).is_err() {
             return prepared.1;
         }
-        let has_refusal = |message: &PreparedMessage| {
-            let is_rejected = |item: &TransactionStatus| matches!(item.status, Status::Rejected(_));
-            let statuses = message.build_local_report().statuses;
-            // A notice or a status request has no local status, and may be refused later.
-            statuses.map_or(true, |items| items.is_empty() || items.iter().any(is_rejected))
-        };
-        self.confirm_check(prepared, prepare, has_refusal).await
+        self.confirm_check(prepared, prepare, PreparedMessage::may_have_refusal).await
     }
 
     /// Settles `message`. After an abort, each rejection that a configuration could change is pending.

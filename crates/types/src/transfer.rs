@@ -16,13 +16,17 @@ const REFERENCE_NAMESPACE: TransferId = uuid::uuid!("7c1e5a0e-52b1-4d0b-9f43-706
 /// which refuses damaged references first.
 pub fn derive_transfer_id(reference: &str) -> TransferId {
     TransferId::try_parse(reference).unwrap_or_else(|_| {
-        TransferId::new_v5(&REFERENCE_NAMESPACE, reference.nfc().collect::<String>().as_bytes())
+        TransferId::new_v5(&REFERENCE_NAMESPACE, convert_to_nfc(reference).as_bytes())
     })
 }
 
 /// Returns the form of `reference` whose bytes determine its id, or `None` if it is a UUID.
 pub fn normalize_reference(reference: &str) -> Option<String> {
-    TransferId::try_parse(reference).is_err().then(|| reference.nfc().collect())
+    TransferId::try_parse(reference).is_err().then(|| convert_to_nfc(reference).into())
+}
+
+fn convert_to_nfc(text: &str) -> std::borrow::Cow<'_, str> {
+    if text.is_ascii() { text.into() } else { text.nfc().collect() }
 }
 
 pub(crate) mod integer_string {

@@ -11,10 +11,10 @@ use axum::{
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use pelham_client::Transfer;
 use pelham_payments::Settler;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
+    task::JoinSet,
     time::timeout,
 };
 
@@ -25,6 +25,8 @@ pub const DEFAULT_MAX_PENDING_TRANSFERS: u32 = 60_000;
 
 const MAX_BODY_BYTES: usize = pelham_iso20022::MAX_MESSAGE_BYTES;
 const MAX_PENDING_BODY_BYTES: usize = 256 * 1024 * 1024;
+/// The most memory that a `Content-Length` takes before its bytes arrive.
+const MAX_PREALLOCATED_BYTES: u64 = 16 << 10;
 /// Each holds up to one block or one page of payloads.
 const MAX_BULK_READ_COUNT: usize = 64;
 /// Event streams stay open, so they have a limit of their own and cannot starve other reads.
@@ -40,10 +42,14 @@ pub(super) struct Admission {
     streams: Arc<Semaphore>,
     max_pending_transfers: u32,
     settler: Settler,
+    /// Refreshes the configuration, under which submissions are accepted.
+    _refresh: JoinSet<()>,
 }
 
 impl Admission {
     pub(super) fn new(max_pending_transfers: u32, settler: Settler) -> Self {
+        let mut _refresh = JoinSet::new();
+        _refresh.spawn(settler.clone().refresh_configuration());
         Self {
             body_bytes: Arc::new(Semaphore::new(MAX_PENDING_BODY_BYTES)),
             transfers: Arc::new(Semaphore::new(max_pending_transfers as usize)),
@@ -51,6 +57,7 @@ impl Admission {
             streams: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
             max_pending_transfers,
             settler,
+            _refresh,
         }
     }
 
@@ -62,19 +69,20 @@ impl Admission {
         MAX_STREAM_COUNT - self.streams.available_permits()
     }
 
-    /// Reserves `transfers`, and the bytes by which their payloads exceed the request's body.
+    /// Reserves a transfer for each of `payloads`, and the bytes by which those exceed the request's body.
     /// A request with more transfers than the limit is admitted when nothing else is pending.
-    pub(super) fn reserve_transfers(
+    pub(super) fn reserve_transfers<'a>(
         &self,
-        transfers: &[Transfer],
+        payloads: impl Iterator<Item = &'a Bytes>,
         body_permit: OwnedSemaphorePermit,
     ) -> Result<[OwnedSemaphorePermit; 3], ApiError> {
         if self.settler.is_stalled() {
             return Err(ApiError::from_overload("transfers that wait for the network"));
         }
-        let count = transfers.len().min(self.max_pending_transfers as usize);
-        let payload_bytes: usize = transfers.iter().map(|transfer| transfer.payload.len()).sum();
-        let excess_bytes = payload_bytes.saturating_sub(body_permit.num_permits());
+        let (count, payload_bytes) =
+            payloads.fold((0, 0), |(count, bytes), payload| (count + 1, bytes + payload.len()));
+        let count = usize::min(count, self.max_pending_transfers as usize);
+        let excess_bytes = usize::saturating_sub(payload_bytes, body_permit.num_permits());
         Ok([
             acquire_permits(&self.transfers, count, "pending transfers")?,
             acquire_permits(&self.body_bytes, excess_bytes, "pending request bytes")?,
@@ -125,7 +133,8 @@ impl Admission {
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
         let reserve_bytes =
             |count| acquire_permits(&self.body_bytes, count, "pending request bytes");
-        let (mut bytes, mut permit) = (Vec::new(), reserve_bytes(0)?);
+        let capacity = body.size_hint().lower().min(MAX_PREALLOCATED_BYTES) as usize;
+        let (mut bytes, mut permit) = (Vec::with_capacity(capacity), reserve_bytes(0)?);
         while let Some(frame) = body.frame().await {
             let frame = frame
                 .map_err(|error| ApiError::from_invalid_request(format!("broken body: {error}")))?;

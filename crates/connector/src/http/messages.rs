@@ -24,7 +24,7 @@ use super::{
     extract::{Query, parse_json},
     openapi::Binary,
     request_log::RequestRecord,
-    submit::run_detached,
+    uncancelable::run_uncancelable,
 };
 
 #[derive(Deserialize)]
@@ -194,7 +194,7 @@ async fn settle_message(
     };
     let configuration = service.get_configuration();
     let message = prepare(&configuration);
-    let permits = service.admission.reserve_transfers(&message.list_transfers(), permit)?;
+    let permits = service.admission.reserve_transfers(message.iter_payloads(), permit)?;
     let settlement = async move {
         let submission = service.settler.begin_submission();
         let message = submission.confirm_message((configuration, message), &body, prepare).await;
@@ -209,7 +209,7 @@ async fn settle_message(
         );
         report
     };
-    Ok(run_detached(permits, settlement).await)
+    Ok(run_uncancelable(permits, settlement).await)
 }
 
 impl From<&StatusReport> for MessageResult {

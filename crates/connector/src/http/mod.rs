@@ -27,6 +27,7 @@ mod submit;
 mod tls;
 mod token;
 mod transfer_request;
+mod uncancelable;
 mod views;
 
 use std::{sync::Arc, time::Duration};

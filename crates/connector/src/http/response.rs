@@ -23,8 +23,14 @@ use tokio::{
 
 /// The time for which a consumer may accept nothing. Its connection or HTTP/2 stream then ends.
 pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The most bytes that the server gets at a time: one HTTP/2 frame.
+/// The most bytes that the server gets at a time for a slow consumer: one HTTP/2 frame.
 pub(super) const CHUNK_BYTES: usize = 16 << 10;
+/// The same for a fast one. Each chunk costs two wake-ups, which a busy machine delays.
+const MAX_CHUNK_BYTES: usize = 1 << 20;
+/// Chunks grow by this fraction of the bytes that are accepted in time, so 1 MB of buffers adds 32 KB.
+const CHUNK_GROWTH_DIVISOR: usize = 32;
+/// A chunk that is not accepted within this time halves the next.
+const CHUNK_TARGET_TIME: Duration = Duration::from_millis(100);
 /// A chunk that is accepted after this long shows that its connection is slow, but is being read.
 const MIN_SLOW_WAIT: Duration = Duration::from_secs(1);
 /// The longest time for which a stream waits while others of a slow connection are served.
@@ -38,18 +44,42 @@ tokio::task_local! {
 /// The part of a response that holds a permit until the body is written.
 pub(super) type ResponsePermit = Extension<Arc<OwnedSemaphorePermit>>;
 
-/// A body in chunks of [`CHUNK_BYTES`].
+/// A body in chunks that follow its consumer's rate, so that their acceptance shows its progress.
 pub(super) struct ChunkedBody {
     body: Body,
     /// The rest of the last frame of `body`.
     remainder: Bytes,
+    /// The size of the last chunk and when it was returned, until the next poll.
+    last_chunk: Option<(usize, Instant)>,
+    max_chunk_bytes: usize,
     _permit: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 impl ChunkedBody {
     pub fn wrap_response(mut response: Response) -> Response<Self> {
         let _permit = response.extensions_mut().remove();
-        response.map(|body| Self { body, remainder: Bytes::new(), _permit })
+        let (remainder, max_chunk_bytes) = (Bytes::new(), CHUNK_BYTES);
+        response.map(|body| Self { body, remainder, last_chunk: None, max_chunk_bytes, _permit })
+    }
+
+    fn adjust_chunk_size(&mut self) {
+        let Some((length, returned_at)) = self.last_chunk.take() else { return };
+        let is_fast = returned_at.elapsed() < CHUNK_TARGET_TIME;
+        self.max_chunk_bytes = match is_fast {
+            true => (self.max_chunk_bytes + length / CHUNK_GROWTH_DIVISOR).min(MAX_CHUNK_BYTES),
+            false => CHUNK_BYTES.max(self.max_chunk_bytes / 2),
+        };
+    }
+
+    /// The last chunk of a body is small, because the server holds it after the permit's release.
+    fn take_chunk(&mut self) -> Bytes {
+        let reserved_bytes = if self.body.is_end_stream() { CHUNK_BYTES } else { 0 };
+        let length = self.remainder.len().saturating_sub(reserved_bytes);
+        let length = length.clamp(CHUNK_BYTES, self.max_chunk_bytes).min(self.remainder.len());
+        // A slice would keep the whole frame in memory.
+        let chunk = Bytes::copy_from_slice(&self.remainder[..length]);
+        self.remainder.advance(length);
+        chunk
     }
 }
 
@@ -62,17 +92,16 @@ impl HttpBody for ChunkedBody {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         SENDING_SINCE.try_with(|since| since.set(None)).ok();
+        self.adjust_chunk_size();
         if self.remainder.is_empty() {
             match ready!(Pin::new(&mut self.body).poll_frame(context)?).map(Frame::into_data) {
                 Some(Ok(data)) => self.remainder = data,
                 other => return Poll::Ready(other.and_then(Result::err).map(Ok)),
             }
         }
-        // A slice would keep the whole frame in memory after the permit has been released.
-        let length = self.remainder.len().min(CHUNK_BYTES);
-        let chunk = Bytes::copy_from_slice(&self.remainder[..length]);
-        self.remainder.advance(length);
-        SENDING_SINCE.try_with(|since| since.set(Some(Instant::now()))).ok();
+        let (chunk, now) = (self.take_chunk(), Instant::now());
+        self.last_chunk = Some((chunk.len(), now));
+        SENDING_SINCE.try_with(|since| since.set(Some(now))).ok();
         Poll::Ready(Some(Ok(Frame::data(chunk))))
     }
 

@@ -223,6 +223,11 @@ impl StreamQuery {
         self.payloads || self.references != Some(false)
     }
 
+    fn estimate_item_bytes(&self, transfer: &StreamedTransfer) -> usize {
+        let payload_bytes = transfer.entry.get_entry().instruction.payload_length as usize;
+        ITEM_BYTES + if self.needs_payloads() { payload_bytes } else { 0 }
+    }
+
     /// Parses `HEIGHT` or `HEIGHT-POSITION`.
     fn parse_cursor(&self) -> Result<Cursor, ApiError> {
         let text = self.cursor.as_deref().unwrap_or("1");
@@ -301,8 +306,7 @@ impl PageReader {
         }
         let mut page_bytes = 0;
         let is_fitting = |transfer: &&StreamedTransfer| {
-            let payload_bytes = transfer.entry.get_entry().instruction.payload_length as usize;
-            page_bytes += ITEM_BYTES + if self.query.needs_payloads() { payload_bytes } else { 0 };
+            page_bytes += self.query.estimate_item_bytes(transfer);
             page_bytes <= max_bytes
         };
         let count = self.transfers.iter().take_while(is_fitting).count();
@@ -330,11 +334,15 @@ impl PageReader {
         };
         let (configuration, query) = (self.service.get_configuration(), self.query.clone());
         move || {
+            output.reserve(
+                transfers.iter().map(|x| query.estimate_item_bytes(x)).sum::<usize>() * 3 / 2,
+            );
             for transfer in transfers {
                 let item = StreamItem::new(&configuration, &query, transfer);
-                let data = serde_json::to_string(&item).expect("an item has only string keys");
-                write!(output, "id: {}\ndata: {data}\n\n", item.next_cursor)
+                write!(output, "id: {}\ndata: ", item.next_cursor)
                     .expect("writing to a Vec cannot fail");
+                serde_json::to_writer(&mut output, &item).expect("an item has only string keys");
+                output.extend(b"\n\n");
             }
             output
         }

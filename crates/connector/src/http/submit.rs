@@ -7,11 +7,10 @@ use axum::{
     extract::{Request, State},
     http::StatusCode,
 };
-use futures_util::FutureExt;
 use pelham_client::{Transfer, TransferResult};
 use pelham_types::{AccountId, Configuration, Outcome, TransferId};
 use serde::{Deserialize, Serialize};
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -21,6 +20,7 @@ use super::{
     reads::add_opening,
     request_log::RequestRecord,
     transfer_request::{BatchRequest, RequestError, TransferRequest, parse_batch, parse_transfer},
+    uncancelable::run_uncancelable,
     views::ResultView,
 };
 use pelham_payments::{
@@ -170,11 +170,12 @@ async fn settle_request(
         checked => checked,
     };
     let transfers = checked.as_deref().unwrap_or_default();
-    let permits = service.admission.reserve_transfers(transfers, permit)?;
+    let permits =
+        service.admission.reserve_transfers(transfers.iter().map(|x| &x.payload), permit)?;
     if checked.as_ref().is_ok_and(Vec::is_empty) {
         return Ok(Vec::new());
     }
-    let settlement = run_detached(permits, async move {
+    let settlement = run_uncancelable(permits, async move {
         let submission = service.settler.begin_submission();
         let checked = submission.confirm_check((configuration, checked), check, Result::is_err);
         let results = match checked.await {
@@ -193,21 +194,4 @@ async fn settle_request(
         Ok(results)
     });
     settlement.await
-}
-
-/// Runs `settlement` in a task of its own, so that a caller's disconnection neither submits half of
-/// a request nor releases its `permits` while transfers are pending.
-pub(super) fn run_detached<T: Send + 'static>(
-    permits: [OwnedSemaphorePermit; 3],
-    settlement: impl Future<Output = T> + Send + 'static,
-) -> impl Future<Output = T> {
-    let task = tokio::spawn(settlement.inspect(|_| drop(permits)));
-    async {
-        match task.await {
-            Ok(output) => output,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down, and drops this request next.
-            Err(_) => std::future::pending().await,
-        }
-    }
 }

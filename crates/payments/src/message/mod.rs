@@ -17,7 +17,6 @@ use std::{
 
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream};
-use pelham_client::Transfer;
 use pelham_iso20022::{
     IdElement, Reason, Rejection, Request,
     pacs002::{Original, Status, StatusReport, TransactionStatus},
@@ -70,11 +69,11 @@ impl PreparedMessage {
         bytes: &Bytes,
     ) -> Result<Self, Rejection> {
         Ok(match Request::parse(bytes)? {
-            Request::Payment(message) => Self {
+            Request::Payment(mut message) => Self {
                 transactions: prepare_transactions(
                     configuration,
                     signer,
-                    (&message, bytes),
+                    (&mut message, bytes),
                     get_unix_time_ms(),
                 )?,
                 id: message.id,
@@ -114,14 +113,19 @@ impl PreparedMessage {
         self.iter_valid_transactions().filter_map(|item| item.payment).collect()
     }
 
-    /// Returns the transfers of the transactions that passed the checks, for admission control.
-    /// Submitting them directly would bypass the detection of duplicates.
-    pub fn list_transfers(&self) -> Vec<Transfer> {
-        let payments = self.iter_valid_transactions().filter_map(|x| x.to_unchecked_transfer());
-        payments.chain(self.notice.iter().map(|notice| notice.transfer.clone())).collect()
+    /// Iterates over the payloads of the transfers that passed the checks, for admission control.
+    pub fn iter_payloads(&self) -> impl Iterator<Item = &Bytes> {
+        let payloads = self.iter_valid_transactions().map(|item| &item.payload);
+        payloads.chain(self.notice.iter().map(|notice| &notice.transfer.payload))
     }
 
-    /// Returns the ids of [`Self::list_transfers`], if `element` is the one that their debtor has
+    /// Returns whether the checks have refused anything, or a later one may. A notice and a status
+    /// request are checked only as they are carried out.
+    pub(crate) fn may_have_refusal(&self) -> bool {
+        self.transactions.is_empty() || self.transactions.iter().any(|item| item.validity.is_err())
+    }
+
+    /// Returns the ids of the transfers that passed the checks, if `element` is the one that their debtor has
     /// registered for [`Self::get_credit_transfer_type`].
     pub fn derive_ids(&self, element: Option<IdElement>) -> HashSet<TransferId> {
         let ids = self.iter_valid_transactions().filter_map(|item| item.derive_id(element));

@@ -1,6 +1,6 @@
 //! The checks of a message's transactions that need no network.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, mem::take};
 
 use bytes::Bytes;
 use pelham_iso20022::{Message, MessageError, Reason, Rejection, Transaction};
@@ -12,10 +12,11 @@ use super::transaction::PreparedTransaction;
 const MAX_TOTAL_PAYLOAD_BYTES: usize = 32 * 1024 * 1024;
 
 /// Checks each transaction of `message`, which was parsed from `bytes`, as a payment by `signer`.
+/// Takes the transactions out of `message`.
 pub(super) fn prepare_transactions(
     configuration: &Configuration,
     signer: AccountId,
-    (message, bytes): (&Message, &Bytes),
+    (message, bytes): (&mut Message, &Bytes),
     now_ms: u64,
 ) -> Result<Vec<PreparedTransaction>, MessageError> {
     let payments = message.transactions.iter().map(|x| x.resolve_payment(configuration, signer));
@@ -28,17 +29,19 @@ pub(super) fn prepare_transactions(
         false => build_payloads(message, bytes, Message::extract_transaction)?,
     };
     let mut used_ids = HashSet::new();
-    let transactions = message.transactions.iter().zip(payments).zip(payloads);
+    let may_repeat = message.transactions.len() > 1;
+    let transactions = take(&mut message.transactions).into_iter().zip(payments).zip(payloads);
     let transactions = transactions.map(|((transaction, payment), payload)| {
         // Whatever else refuses a transaction now, the same bytes may pass that check later.
-        let reservation = reserve_ids(&mut used_ids, transaction);
+        let reservation =
+            if may_repeat { reserve_ids(&mut used_ids, &transaction) } else { Ok(()) };
         let validity = message.rejection.clone().map_or(payment.clone(), Err).and_then(|payment| {
             reservation?;
             let deadline_ms = transaction.check_conditions(&payment, signer, now_ms)?;
             payload.as_ref().map(|_| deadline_ms).map_err(Rejection::clone)
         });
         PreparedTransaction {
-            transaction: transaction.clone(),
+            transaction,
             payment: payment.ok(),
             payload: payload.unwrap_or_default(),
             validity,
