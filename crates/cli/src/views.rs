@@ -58,8 +58,12 @@ impl TransferView {
             payload_hash: instruction.payload_hash,
             operation: None,
             parties: match role {
-                Role::Key | Role::Close | Role::Marker => format!("of {from}"),
-                Role::Payment | Role::Notice | Role::Operation => format!("from {from} to {to}"),
+                Role::Key | Role::Close | Role::Marker | Role::Control | Role::Report => {
+                    format!("of {from}")
+                }
+                Role::Payment | Role::Notice | Role::Operation | Role::Answer => {
+                    format!("from {from} to {to}")
+                }
             },
             role,
         }

@@ -96,18 +96,25 @@ impl Reason {
             Outcome::UnknownCreditor => Some(Self::UnknownCreditor),
             Outcome::UnknownCurrency => Some(Self::UnknownCurrency),
             Outcome::InvalidAmount => Some(Self::ZeroAmount),
-            Outcome::SelfTransfer | Outcome::Rejected | Outcome::LinkedFailed => {
-                Some(Self::Forbidden)
-            }
-            Outcome::CreditorSignedOff | Outcome::DebtorSuspended | Outcome::CreditorSuspended => {
-                Some(Self::BlockedAccount)
-            }
+            Outcome::SelfTransfer
+            | Outcome::Rejected
+            | Outcome::LinkedFailed
+            | Outcome::AcceptanceRequired
+            | Outcome::NotOpen
+            | Outcome::NotAuthorized
+            | Outcome::TooManyOpenPayments => Some(Self::Forbidden),
+            Outcome::CreditorSignedOff
+            | Outcome::DebtorFrozen
+            | Outcome::DebtorSuspended
+            | Outcome::CreditorSuspended => Some(Self::BlockedAccount),
             Outcome::CreditorRemoved => Some(Self::ClosedAccount),
             Outcome::Recorded
             | Outcome::Duplicate
             | Outcome::Applied
             | Outcome::InvalidOperation => Some(Self::ConflictingId),
-            Outcome::BalanceOverflow | Outcome::LimitExceeded => Some(Self::AmountTooLarge),
+            Outcome::BalanceOverflow | Outcome::LimitExceeded | Outcome::PaymentLimitExceeded => {
+                Some(Self::AmountTooLarge)
+            }
             Outcome::ExcessReturn => Some(Self::WrongAmount),
         }
     }

@@ -30,7 +30,20 @@ pub struct AccountId(pub u16);
 /// The debtor id of the settlement operator, who funds and defunds members and has no balance.
 pub const OPERATOR: AccountId = AccountId(u16::MAX);
 
+/// The most accounts, removed ones included. It keeps their ids and the derived ranges apart.
+pub const MAX_ACCOUNTS: usize = 16_000;
+
 impl AccountId {
+    /// Returns the debtor under which the ledger indexes this debtor's completions. Nobody can sign for it.
+    pub const fn to_completion_range(self) -> Self {
+        Self(self.0 ^ 0x8000)
+    }
+
+    /// Like [`Self::to_completion_range`], for the entries with [`Role::Report`](crate::Role::Report).
+    pub const fn to_report_range(self) -> Self {
+        Self(self.0 ^ 0x4000)
+    }
+
     /// Returns the account of the member that runs `validator` in the genesis.
     pub const fn from_genesis_validator(validator: ValidatorIndex) -> Self {
         Self(validator.0)

@@ -13,7 +13,10 @@ use pelham_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockVersion, Bundle, BundleError, Configuration, Instruction, OPERATOR, Operation};
+use crate::{
+    AccountId, BlockVersion, Bundle, BundleError, Configuration, Instruction, Kind, OPERATOR,
+    Operation,
+};
 
 /// The most current operator keys.
 pub const MAX_OPERATOR_KEYS: usize = 15;
@@ -23,22 +26,32 @@ pub const MAX_OPERATOR_KEYS: usize = 15;
 pub struct Authority {
     /// The key that signs the bundle. If it is an operator's, that signature is one approval.
     pub key: PublicKey,
-    /// Other operators' signatures.
+    /// Other operators' signatures, or those of a member's [`Administrators`].
     pub approvals: Vec<Approval>,
     /// The change that the bundle's only instruction commits to.
     pub operation: Option<Operation>,
 }
 
-/// One operator's consent to a bundle's instructions and expiry time.
+/// One operator's or administrator's consent to a bundle's instructions and expiry time.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(deny_unknown_fields)]
 pub struct Approval {
-    /// The operator's key.
+    /// The approver's key.
     pub key: PublicKey,
-    /// Its signature on [`Approval::hash_content`].
+    /// Its signature on [`Approval::hash_content`] or [`Approval::hash_controls`].
     pub signature: Signature,
+}
+
+/// The keys that may loosen a member's controls.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Administrators {
+    /// Up to [`MAX_OPERATOR_KEYS`] distinct keys. None is a client or operator key.
+    pub keys: Vec<PublicKey>,
+    /// The number of them that must approve.
+    pub threshold: u8,
 }
 
 /// Why a bundle gets no entries.
@@ -59,15 +72,29 @@ impl Approval {
         instructions: &[Instruction],
         has_operation: bool,
     ) -> Digest {
-        let remove_nonce = |item: &Instruction| Instruction { nonce: None, ..*item };
-        let instructions = Vec::from_iter(instructions.iter().map(remove_nonce));
+        let instructions = remove_nonces(instructions);
         hash_value("pelham/approval", &(network_id, expires_at_ms, instructions, has_operation))
+    }
+
+    /// Returns the message that the administrators of `member` sign.
+    pub fn hash_controls(
+        network_id: &Digest,
+        member: AccountId,
+        expires_at_ms: u64,
+        instructions: &[Instruction],
+    ) -> Digest {
+        let content = (network_id, member, expires_at_ms, remove_nonces(instructions));
+        hash_value("pelham/control-approval", &content)
     }
 
     /// Returns whether this is `key`'s signature on `message`.
     pub fn is_valid(&self, message: &Digest) -> bool {
         VerifyingKey::new(&self.key).is_ok_and(|key| key.verify(message, &self.signature))
     }
+}
+
+fn remove_nonces(instructions: &[Instruction]) -> Vec<Instruction> {
+    instructions.iter().map(|item| Instruction { nonce: None, ..*item }).collect()
 }
 
 impl Authority {
@@ -78,7 +105,9 @@ impl Authority {
     }
 
     pub(crate) fn check_structure(&self, bundle: &Bundle) -> Result<(), BundleError> {
-        let max_approval_count = if bundle.debtor == OPERATOR { MAX_OPERATOR_KEYS } else { 0 };
+        let is_control = |item: &Instruction| matches!(item.kind, Kind::SetControl { .. });
+        let is_approvable = bundle.debtor == OPERATOR || bundle.instructions.iter().all(is_control);
+        let max_approval_count = if is_approvable { MAX_OPERATOR_KEYS } else { 0 };
         let is_committed = |operation: &Operation| {
             operation.is_allowed_for(bundle.debtor)
                 && borsh::object_length(operation).is_ok_and(|bytes| bytes <= Operation::MAX_BYTES)
@@ -111,6 +140,21 @@ impl Configuration {
         let records = self.get_keys(bundle.debtor).map_or(&[][..], |keys| keys.get_records());
         let key = self.get_signing_key(bundle);
         records.iter().any(|record| Some(record.key) == key && record.revoked_height.is_some())
+    }
+
+    /// Returns whether enough administrators of its debtor have approved `bundle`.
+    pub fn has_administrator_approvals(&self, network_id: &Digest, bundle: &Bundle) -> bool {
+        let Bundle { debtor, expires_at_ms, instructions, authority, .. } = bundle;
+        let administrators = self.get_account(*debtor).and_then(|x| x.administrators.as_ref());
+        administrators.zip(authority.as_ref()).is_some_and(|(administrators, authority)| {
+            let message =
+                Approval::hash_controls(network_id, *debtor, *expires_at_ms, instructions);
+            let has_approved = |key: &&PublicKey| {
+                authority.approvals.iter().any(|x| x.key == **key && x.is_valid(&message))
+            };
+            administrators.keys.iter().filter(has_approved).count()
+                >= administrators.threshold.into()
+        })
     }
 
     /// Checks that `bundle` may act for its debtor. The caller verifies the bundle's own signature.

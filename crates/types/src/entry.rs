@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{Digest, hash_bytes, merkle::hash_leaves};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, CurrencyCode, Instruction, Kind, OPERATOR, Outcome};
+use crate::{AccountId, CurrencyCode, Instruction, Kind, OPERATOR, Outcome, TransferId};
 
 /// Leaves are hashed in chunks of this size, whose buffer stays in the L1 cache.
 const CHUNK_LEAF_COUNT: usize = 128;
@@ -17,7 +17,8 @@ const HASHED_FIELDS_CODE: u8 = u8::MAX;
 )]
 #[serde(deny_unknown_fields)]
 pub struct Entry {
-    /// The member, or the operator, who signed the instruction.
+    /// The member, or the operator, who signed the instruction. In a derived entry, the debtor of the
+    /// payment, or the account that it reports on.
     pub debtor: AccountId,
     /// The instruction.
     pub instruction: Instruction,
@@ -28,7 +29,7 @@ pub struct Entry {
 /// What an entry is to its readers, whichever release wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// A transfer, a return or funding, with any outcome.
+    /// A transfer, a return or funding with any outcome, or its completion.
     Payment,
     /// A message to the creditor that moves no money.
     Notice,
@@ -38,8 +39,14 @@ pub enum Role {
     Close,
     /// A value that a member has published.
     Marker,
-    /// A change of the configuration or of an account, or an answer to a deferred payment.
+    /// A change of the configuration.
     Operation,
+    /// An acceptance, a rejection or a cancellation of a reserved or queued payment.
+    Answer,
+    /// A change of an account's limits or flags.
+    Control,
+    /// The end of a business day, its totals, or a balance alert.
+    Report,
 }
 
 /// One change of one balance.
@@ -69,12 +76,38 @@ impl Entry {
             Kind::Key { .. } | Kind::Slot { .. } => Role::Key,
             Kind::Close { .. } => Role::Close,
             Kind::Marker { .. } => Role::Marker,
-            kind if kind.is_payment() || kind == Kind::Completion => Role::Payment,
-            _ => Role::Operation,
+            Kind::Accept { .. } | Kind::Reject { .. } | Kind::Cancel { .. } => Role::Answer,
+            Kind::SetControl { .. } => Role::Control,
+            Kind::DayTotals { .. } | Kind::DayEnd { .. } | Kind::BalanceAlert { .. } => {
+                Role::Report
+            }
+            Kind::Operation | Kind::Extension { .. } => Role::Operation,
+            Kind::Transfer
+            | Kind::Return { .. }
+            | Kind::Reservation { .. }
+            | Kind::QueuedTransfer { .. }
+            | Kind::LinkedTransfer { .. }
+            | Kind::LinkedReservation { .. }
+            | Kind::Completion { .. } => Role::Payment,
         }
     }
 
-    /// Iterates over the changes of booked balances, the debit first. The operator has no balance.
+    /// Returns whether the ledger has written the entry, after those of its block's bundles.
+    pub fn is_derived(&self) -> bool {
+        self.instruction.kind.is_derived()
+    }
+
+    /// Returns the pair by which the entry is looked up. No other entry has it.
+    pub fn get_key(&self) -> (AccountId, TransferId) {
+        let debtor = match self.instruction.kind {
+            Kind::Completion { .. } => self.debtor.to_completion_range(),
+            kind if kind.is_derived() => self.debtor.to_report_range(),
+            _ => self.debtor,
+        };
+        (debtor, self.instruction.id)
+    }
+
+    /// Iterates over the changes of booked balances, the debtor's first. The operator has no balance.
     pub fn get_postings(&self) -> impl Iterator<Item = Posting> + use<> {
         let Instruction { creditor, currency, amount, .. } = self.instruction;
         let is_settled = self.outcome == Outcome::Settled;
@@ -83,11 +116,8 @@ impl Entry {
             currency,
             amount: amount.saturating_neg(),
         });
-        debit.into_iter().chain(is_settled.then_some(Posting {
-            account: creditor,
-            currency,
-            amount,
-        }))
+        let credit = Posting { account: creditor, currency, amount };
+        debit.into_iter().chain((is_settled && creditor != OPERATOR).then_some(credit))
     }
 
     /// Returns the outcome's name in reports, which is the same for every release: `delivered` for a

@@ -1,6 +1,6 @@
 //! The atomic unit of a bundle: one instruction, and the keys that follow it.
 
-use crate::{Bundle, BundleError, Instruction, Kind, OPERATOR};
+use crate::{Bundle, BundleError, Control, Instruction, Kind, OPERATOR};
 
 /// The most keys and slots of one payment.
 pub const MAX_GROUP_KEYS: usize = 2;
@@ -54,7 +54,16 @@ fn has_valid_fields(instruction: &Instruction) -> bool {
     let Instruction { creditor, currency, amount, .. } = *instruction;
     match instruction.kind {
         Kind::Legacy | Kind::Key { .. } | Kind::Slot { .. } => false,
-        Kind::Completion | Kind::DayEnd { .. } => false,
+        kind if kind.is_derived() => false,
+        Kind::LinkedTransfer { link } => link.has_valid_leg_count(),
+        Kind::LinkedReservation { link, leg_index, .. } => {
+            link.has_valid_leg_count() && leg_index < link.leg_count
+        }
+        Kind::Reject { reason_code, .. } => reason_code.is_well_formed(),
+        Kind::SetControl { control } => {
+            matches!(control, Control::BilateralLimit { .. }) == (creditor != OPERATOR)
+                && (control.has_amount() || (currency, amount) == (Instruction::NO_CURRENCY, 0))
+        }
         Kind::Notice => amount == 0,
         Kind::Marker { .. } | Kind::Close { .. } => {
             (creditor, currency, amount) == (OPERATOR, Instruction::NO_CURRENCY, 0)

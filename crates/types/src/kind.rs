@@ -1,15 +1,14 @@
 //! What an instruction does. A variant's index is its code in encodings and leaves.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::TransferId;
+use crate::{AccountId, Control, Link, ReasonCode, TransferId, Turnover, client_protocol::Cursor};
 
 /// The kind of an [`Instruction`](crate::Instruction), with the fields that only this kind has.
 ///
 /// Execution skips a kind that the active rules lack, and leaves its id unused. Rule version 4 has
-/// the kinds from `Transfer` to `Close`.
+/// all kinds but `Extension`.
 #[derive(
     Clone,
     Copy,
@@ -49,29 +48,61 @@ pub enum Kind {
     Slot { payment_id: TransferId },
     /// Uses up the id without paying. It never expires.
     Close { reason: CloseReason },
-    /// Reserves the amount until the creditor answers, `link` is complete, or `deadline_ms` passes.
-    Reservation { deadline_ms: u64, link: Option<Link> },
+    /// Reserves the amount until the creditor answers or `deadline_ms` passes. If the creditor is the
+    /// operator, a positive amount requests defunding, and a negative one funding.
+    Reservation { deadline_ms: u64 },
     /// A transfer that waits for funds until `deadline_ms`.
     QueuedTransfer { deadline_ms: u64, is_urgent: bool },
-    /// A transfer that settles together with the other legs of `link`, or not at all.
+    /// A transfer that settles together with the other legs of `link`, or not at all. They are
+    /// consecutive groups of one bundle.
     LinkedTransfer { link: Link },
-    /// Settles the reservation `payment_id`, whose debtor is this instruction's creditor.
-    Accept { payment_id: TransferId },
-    /// Releases such a reservation, with an ISO 20022 status reason.
+    /// Reserves the amount until all legs of `link` are reserved, or a deadline of one passes.
+    ///
+    /// The legs form a ring, and each names the debtors of its neighbors. So no other member can add
+    /// a leg, although `link` is public.
+    LinkedReservation {
+        deadline_ms: u64,
+        link: Link,
+        leg_index: u8,
+        previous_debtor: AccountId,
+        next_debtor: AccountId,
+    },
+    /// Settles the reservation `payment_id` at `first_entry`, whose debtor is this instruction's
+    /// creditor, and whose currency and amount this instruction repeats.
+    Accept {
+        payment_id: TransferId,
+        #[serde(with = "crate::answer::CursorFields")]
+        first_entry: Cursor,
+    },
+    /// Releases such a reservation.
     Reject {
         payment_id: TransferId,
-        #[serde(with = "hex")]
-        reason_code: [u8; 4],
+        #[serde(with = "crate::answer::CursorFields")]
+        first_entry: Cursor,
+        reason_code: ReasonCode,
     },
-    /// Takes the debtor's payment `payment_id` out of the queue.
-    Cancel { payment_id: TransferId },
+    /// Takes the debtor's payment `payment_id` at `first_entry` out of the queue. The instruction
+    /// repeats its creditor, currency and amount.
+    Cancel {
+        payment_id: TransferId,
+        #[serde(with = "crate::answer::CursorFields")]
+        first_entry: Cursor,
+    },
     /// Sets `control` on the debtor's account.
     SetControl { control: Control },
-    /// The final outcome of the reserved or queued payment with this id. Only the ledger writes it.
-    Completion,
-    /// The end of the business day that is `business_date` days after 1970-01-01. Only the ledger
-    /// writes it.
-    DayEnd { business_date: u32 },
+    /// The final outcome of the reserved or queued payment at `first_entry`, whose id, parties,
+    /// currency and amount it repeats. Only the ledger writes this and the next three kinds.
+    Completion {
+        #[serde(with = "crate::answer::CursorFields")]
+        first_entry: Cursor,
+        reason_code: Option<ReasonCode>,
+    },
+    /// The debtor's postings in one currency on a business day. The amount is its closing balance.
+    DayTotals { business_date: u32, turnover: Turnover },
+    /// The end of the business day that is `business_date` days after 1970-01-01.
+    DayEnd { business_date: u32, day_number: u32, first_height: u64, last_height: u64 },
+    /// The debtor's available balance, which is the amount, has crossed its alert threshold.
+    BalanceAlert { is_low: bool },
     /// A kind that a later rule version defines. This program can store it and ACK its batch, so
     /// validators can be upgraded one at a time.
     Extension {
@@ -105,62 +136,9 @@ pub enum CloseReason {
     ExcessReturn,
 }
 
-/// Payments that settle in one block, or not at all.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct Link {
-    /// The hash of all legs' debtors, ids, creditors, currencies and amounts.
-    pub digest: Digest,
-    /// The number of legs.
-    pub leg_count: u8,
-}
-
-/// A restriction on an account. A limit is the instruction's amount in its currency.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-#[allow(missing_docs, reason = "the variants document their fields")]
-pub enum Control {
-    /// The largest payment.
-    PaymentLimit,
-    /// The largest net outflow within `window_ms`.
-    OutflowLimit { window_ms: u32 },
-    /// The largest net outflow to the instruction's creditor within `window_ms`.
-    BilateralLimit { window_ms: u32 },
-    /// The lowest available balance after a payment.
-    BalanceFloor,
-    /// Whether all debits are refused.
-    Freeze { is_frozen: bool },
-    /// Whether every incoming payment needs the member's acceptance.
-    Acceptance { is_required: bool },
-    /// Whether new reservations to the member are refused.
-    SignOff { is_signed_off: bool },
-}
-
 impl Kind {
     /// The length of the longest encoding.
-    pub const MAX_ENCODED_BYTES: usize = 44;
+    pub const MAX_ENCODED_BYTES: usize = 47;
 
     /// Returns whether this is [`Kind::Legacy`].
     pub fn is_legacy(&self) -> bool {
@@ -176,6 +154,18 @@ impl Kind {
                 | Self::Reservation { .. }
                 | Self::QueuedTransfer { .. }
                 | Self::LinkedTransfer { .. }
+                | Self::LinkedReservation { .. }
+        )
+    }
+
+    /// Returns whether only the ledger writes this kind.
+    pub fn is_derived(&self) -> bool {
+        matches!(
+            self,
+            Self::Completion { .. }
+                | Self::DayTotals { .. }
+                | Self::DayEnd { .. }
+                | Self::BalanceAlert { .. }
         )
     }
 

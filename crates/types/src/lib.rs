@@ -6,7 +6,9 @@
 #![forbid(unsafe_code)]
 
 mod account_id;
+mod account_state;
 mod amount;
+mod answer;
 mod authority;
 mod batch;
 mod block;
@@ -15,6 +17,7 @@ mod client_keys;
 pub mod client_protocol;
 mod committee;
 mod configuration;
+mod control;
 pub mod development;
 mod digest_selector;
 mod entry;
@@ -28,6 +31,7 @@ mod instruction;
 mod keys;
 mod kind;
 mod legacy;
+mod link;
 mod member_set;
 mod network;
 mod operation;
@@ -46,9 +50,13 @@ mod timing;
 mod transfer;
 pub mod wire;
 
-pub use account_id::{AccountId, OPERATOR};
+pub use account_id::{AccountId, MAX_ACCOUNTS, OPERATOR};
+pub use account_state::{AccountState, CertifiedAccount, Position};
 pub use amount::{AmountError, Currency, CurrencyCode};
-pub use authority::{Approval, Authority, AuthorityError, MAX_OPERATOR_KEYS};
+pub use answer::{
+    MAX_OPEN_DURATION_MS, ReasonCode, ReasonCodeError, derive_answer_id, derive_cancel_id,
+};
+pub use authority::{Administrators, Approval, Authority, AuthorityError, MAX_OPERATOR_KEYS};
 pub use batch::{
     BATCH_WINDOW_ROUNDS, Batch, BatchId, BatchName, HashedBatch, REPEAT_WINDOW_ROUNDS,
 };
@@ -60,9 +68,11 @@ pub use committee::{
     ValidatorInfo, ValidatorSet, ValidatorSetChange,
 };
 pub use configuration::{
-    Account, AccountStatus, CertifiedConfiguration, Configuration, KeyHistory, KeyRecord,
-    OperationContext, OperationError,
+    Account, AccountStatus, CertifiedConfiguration, Configuration, Cutover, Directory,
+    DirectoryEntry, KeyHistory, KeyRecord, OperationContext, OperationError, Turnover,
+    derive_alert_id, derive_day_id,
 };
+pub use control::{Control, MAX_WINDOW_LIMITS, NO_LIMIT, WindowLimit};
 pub use digest_selector::DigestSelector;
 pub use entry::{Entry, Posting, Role};
 pub use genesis::{FaultBounds, Genesis, GenesisError, Member, OperatorPolicy};
@@ -71,10 +81,11 @@ pub use header::{CertifiedHeader, Header, HeaderProof};
 pub use id_element::{CREDIT_TRANSFER_TYPES, IdElement, IdElements};
 pub use instruction::{Fingerprint, Instruction, MAX_PAYLOAD_BYTES, ReferenceHashes};
 pub use keys::{Cryptography, ValidatorCryptography, ValidatorKeys};
-pub use kind::{CloseReason, Control, Kind, Link};
+pub use kind::{CloseReason, Kind};
+pub use link::{Link, LinkLeg, MAX_LINK_LEGS};
 pub use member_set::MemberSet;
 pub use network::Network;
-pub use operation::{MemberIdentity, Operation};
+pub use operation::{MemberIdentity, NewMember, Operation};
 pub use outcome::Outcome;
 pub use pelham_crypto::{Digest, ValidatorIndex, ValidatorIndexes};
 pub use proposed_action::{Action, ProposedAction};

@@ -8,8 +8,9 @@ use pelham_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AccountStatus, Activation, Currency, IdElement, IdElements, Instruction, Kind,
-    OPERATOR, RuleActivation, Timing, TransferId, ValidatorAddresses, ValidatorSetChange,
+    AccountId, AccountStatus, Activation, Administrators, Currency, Cutover, DirectoryEntry,
+    IdElement, IdElements, Instruction, Kind, OPERATOR, RuleActivation, Timing, TransferId,
+    ValidatorAddresses, ValidatorSetChange,
 };
 
 /// One change. A member signs `RotateKey` and `RegisterIdElements` itself, and the operators approve all others.
@@ -67,6 +68,17 @@ pub enum Operation {
     /// Discards all clock readings, so that ledger time follows the validators' wall clocks again,
     /// even to an earlier time.
     ResetLedgerTime,
+    /// Opens new accounts, all or none. It reopens no removed one.
+    AddMembers(Vec<NewMember>),
+    /// Sets or removes the keys that may loosen `member`'s controls.
+    SetAdministrators { member: AccountId, administrators: Option<Administrators> },
+    /// Sets `member`'s [limit on open payments](crate::Configuration::get_open_payment_limit), or
+    /// restores the default.
+    SetOpenPaymentLimit { member: AccountId, limit: Option<u32> },
+    /// Replaces the cut-overs from its first date on. The first one starts the business days.
+    SetCutover(Cutover),
+    /// Removes the directory's entries of the identifiers `removed`, and then adds `added`.
+    ChangeDirectory { added: Vec<DirectoryEntry>, removed: Vec<String> },
     /// An operation that a later rule version defines. This program can store it and ACK its batch.
     Extension {
         code: u8,
@@ -85,6 +97,18 @@ pub struct MemberIdentity {
     pub bic: Option<String>,
     /// The clearing-system member id.
     pub clearing_id: Option<String>,
+}
+
+/// One account of an [`Operation::AddMembers`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewMember {
+    /// The names.
+    pub identity: MemberIdentity,
+    /// The client key.
+    pub key: PublicKey,
+    /// The id element of both credit transfer types.
+    pub id_element: Option<IdElement>,
 }
 
 impl Operation {

@@ -22,7 +22,8 @@ pub enum Outcome {
     Settled,
     /// The debited balance was below the amount.
     InsufficientFunds,
-    /// Ledger time, or the bundle's submission time, was after the bundle's expiry time.
+    /// Ledger time, or the bundle's submission time, was after the bundle's expiry time or the
+    /// payment's deadline.
     Expired,
     /// The creditor is not a member.
     UnknownCreditor,
@@ -44,7 +45,7 @@ pub enum Outcome {
     Applied,
     /// The instruction's operation does not fit the configuration, and changed nothing.
     InvalidOperation,
-    /// The key, slot or marker has taken its id.
+    /// The key, slot, marker or report has taken its id, or the answer or control has taken effect.
     Recorded,
     /// The notice is in its creditor's stream.
     Delivered,
@@ -64,10 +65,23 @@ pub enum Outcome {
     Cancelled,
     /// Another leg of the link has failed.
     LinkedFailed,
-    /// The payment would pass a limit of its debtor, or a cap on open payments.
+    /// The payment would pass an outflow limit, a bilateral limit or the balance floor of its debtor,
+    /// or its deadline is too far ahead. Or the account has too many window limits.
     LimitExceeded,
     /// The creditor accepts no reservations.
     CreditorSignedOff,
+    /// The amount is above its debtor's limit for one payment.
+    PaymentLimitExceeded,
+    /// The debtor has frozen its account.
+    DebtorFrozen,
+    /// The debtor has too many reserved and queued payments, in all or to this creditor.
+    TooManyOpenPayments,
+    /// The creditor must accept each payment, which this kind does not allow.
+    AcceptanceRequired,
+    /// The answer names no payment that its signer can still end.
+    NotOpen,
+    /// The control is looser than the current one, and lacks the administrators' approvals.
+    NotAuthorized,
 }
 
 impl Outcome {
@@ -109,6 +123,12 @@ impl Outcome {
             Self::LinkedFailed => "linked_failed",
             Self::LimitExceeded => "limit_exceeded",
             Self::CreditorSignedOff => "creditor_signed_off",
+            Self::PaymentLimitExceeded => "payment_limit_exceeded",
+            Self::DebtorFrozen => "debtor_frozen",
+            Self::TooManyOpenPayments => "too_many_open_payments",
+            Self::AcceptanceRequired => "acceptance_required",
+            Self::NotOpen => "not_open",
+            Self::NotAuthorized => "not_authorized",
         }
     }
 }

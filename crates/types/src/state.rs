@@ -45,8 +45,10 @@ pub struct LedgerState {
 pub struct RuleCommitment {
     /// The rules that executed the block.
     pub rule_version: RuleVersion,
-    /// The digest of that state.
+    /// The digest of that state, apart from the accounts.
     pub digest: Digest,
+    /// The Merkle root of each account's [`AccountState`](crate::AccountState).
+    pub accounts_root: Digest,
     /// The heights at which a reset has lowered ledger time, in ascending order.
     pub time_decrease_heights: Vec<Height>,
     /// Whether a reset may still lower ledger time, to readings that were taken since that reset.
@@ -205,8 +207,18 @@ impl BorshDeserialize for CertifiedBalances {
     }
 }
 
-fn hash_row(row: &[i64]) -> Digest {
+fn hash_row<T: BorshSerialize>(row: &[T]) -> Digest {
     hash_leaf(&wire::to_bytes(row))
+}
+
+/// Returns the root of a table of `row_count` rows that has `row` at `index`.
+pub(crate) fn compute_row_root<T: BorshSerialize>(
+    row: &[T],
+    index: usize,
+    row_count: usize,
+    path: &RangeProof,
+) -> Option<Digest> {
+    path.compute_root(row_count, index, &[hash_row(row)])
 }
 
 fn encode_state_row(digest: Digest) -> Vec<i64> {

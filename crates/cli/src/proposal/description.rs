@@ -3,12 +3,15 @@
 use anyhow::{Context, ensure};
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
-    AccountId, AccountStatus, Action, Configuration, Currency, MemberIdentity, Operation,
-    ValidatorAddresses, ValidatorInfo, ValidatorSetChange,
+    AccountId, AccountStatus, Action, Administrators, Configuration, Currency, Cutover,
+    DirectoryEntry, MemberIdentity, NewMember, Operation, ValidatorAddresses, ValidatorInfo,
+    ValidatorSetChange,
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
 
-use crate::views::format_member;
+use crate::views::{format_member, format_time};
+
+const DAY_MS: u64 = 86_400_000;
 
 /// Fails for an action that cannot be shown faithfully, or that breaks a rule for new names and
 /// currencies. The ledger cannot enforce those rules, because their tables change between releases.
@@ -155,6 +158,42 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
             Vec::from_iter(activation.confirmations.iter().map(|(index, _)| index.0)),
             Vec::from_iter(activation.waived.iter().map(|index| index.0)),
         ),
+        Operation::AddMembers(members) => {
+            let lines: anyhow::Result<Vec<_>> = members.iter().map(describe_new_member).collect();
+            format!("add {} members: {}", members.len(), lines?.join("; "))
+        }
+        Operation::SetAdministrators { member, administrators: None } => {
+            format!(
+                "remove the administration keys of {}, so that nobody can loosen its limits",
+                name(member)
+            )
+        }
+        Operation::SetAdministrators {
+            member,
+            administrators: Some(Administrators { keys, threshold }),
+        } => {
+            let keys = Vec::from_iter(keys.iter().map(PublicKey::to_string)).join(", ");
+            format!("let {threshold} of the keys {keys} loosen the limits of {}", name(member))
+        }
+        Operation::SetOpenPaymentLimit { member, limit } => {
+            let limit = limit.map_or("the default number of".into(), |count| count.to_string());
+            format!("limit {} to {limit} reserved and queued payments", name(member))
+        }
+        &Operation::SetCutover(Cutover { first_date, offset_ms }) => {
+            let end_ms = (i64::from(first_date) + 1) * DAY_MS as i64 + i64::from(offset_ms);
+            format!(
+                "end the business day {} at {}, and each later one 24 hours after the one before",
+                format_date(first_date),
+                jiff::Timestamp::from_millisecond(end_ms)?
+            )
+        }
+        Operation::ChangeDirectory { added, removed } => {
+            let removals = removed.iter().map(|x| format!("remove {x:?} from the directory"));
+            let additions = added
+                .iter()
+                .map(|entry| describe_route(entry, &name(&entry.member), configuration));
+            Vec::from_iter(removals.chain(additions)).join("; ")
+        }
         Operation::Extension { code, .. } => {
             anyhow::bail!("upgrade required: this program has no operation with the code {code}")
         }
@@ -182,6 +221,28 @@ fn describe_identity(identity: &MemberIdentity) -> anyhow::Result<String> {
     let [bic, clearing_id] =
         [&identity.bic, &identity.clearing_id].map(|text| text.as_deref().unwrap_or("none"));
     Ok(format!("{:?}, BIC {bic}, clearing id {clearing_id}", identity.name))
+}
+
+fn describe_new_member(
+    NewMember { identity, key, id_element }: &NewMember,
+) -> anyhow::Result<String> {
+    let element = id_element.map_or("none", |element| element.get_name());
+    Ok(format!("{}, key {key}, id element {element}", describe_identity(identity)?))
+}
+
+fn describe_route(entry: &DirectoryEntry, member: &str, configuration: &Configuration) -> String {
+    let DirectoryEntry { identifier, name, first_date, last_date, payment_limits, .. } = entry;
+    let end = last_date.map_or(String::new(), |date| format!(" to {}", format_date(date)));
+    let limits = payment_limits.iter().map(|&(code, amount)| {
+        let amount = configuration.find_display_currency(code).format_amount(amount);
+        format!(", at most {amount} {code} a payment")
+    });
+    let (start, limits) = (format_date(*first_date), String::from_iter(limits));
+    format!("let {member} settle for {identifier:?} ({name:?}) from {start}{end}{limits}")
+}
+
+fn format_date(date: u32) -> String {
+    format_time(u64::from(date) * DAY_MS).split('T').take(1).collect()
 }
 
 fn describe_addresses(

@@ -418,6 +418,7 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
         block_version: pelham_types::BlockVersion::CURRENT,
         network_id: session.network.id,
         height: balances.proof.header.height + 1,
+        time_ms: balances.proof.header.time_ms,
         debtor: session.member,
         has_balance: &|member| {
             balances.list_balances(configuration, member).iter().any(|x| *x != 0)

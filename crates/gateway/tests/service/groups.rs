@@ -231,7 +231,7 @@ async fn a_malformed_group_is_refused_before_it_can_invalidate_a_bundle() {
         Transfer::new_marker(payment.id, [0; 16]).with_keys([key]),
         build_payment(5, &[]).with_kind(Kind::Notice),
         build_payment(5, &[]).with_kind(Kind::Legacy),
-        build_payment(5, &[]).with_kind(Kind::Reservation { deadline_ms: 0, link: None }),
+        build_payment(5, &[]).with_kind(Kind::Extension { code: 0, fields: [0; 42] }),
     ] {
         let error = client.try_submit(transfer.clone()).unwrap_err();
         assert_eq!(error, SubmitError::InvalidGroup, "{transfer:?}");

@@ -66,6 +66,7 @@ impl RuleState {
         RuleCommitment {
             rule_version: self.rule_version,
             digest,
+            accounts_root: Digest::ZERO,
             time_decrease_heights,
             is_time_reset_pending: self.clock.is_reset_pending(),
         }

@@ -13,6 +13,7 @@ impl<Index> BlockContext<'_, Index> {
             height: self.block.round,
             block_digest: self.block.digest,
             block_version: self.block_version,
+            time_ms: self.time_ms,
             debtor,
             has_balance: &|member| self.balances.has_balance(member),
         };

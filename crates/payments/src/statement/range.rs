@@ -230,6 +230,7 @@ mod tests {
             let rules = RuleCommitment {
                 rule_version: 4,
                 digest,
+                accounts_root: digest,
                 time_decrease_heights,
                 is_time_reset_pending,
             };

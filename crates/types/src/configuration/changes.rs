@@ -8,20 +8,22 @@ use pelham_crypto::{
 
 use super::{Account, AccountStatus, Configuration, KeyRecord};
 use crate::{
-    AccountId, BlockId, BlockVersion, CommitteeError, GenesisError, Height, IdElements,
-    MemberIdentity, Operation, RuleActivationError,
+    AccountId, Administrators, BlockId, BlockVersion, CommitteeError, GenesisError, Height,
+    IdElements, MAX_ACCOUNTS, MAX_OPERATOR_KEYS, MemberIdentity, Operation, RuleActivationError,
     genesis::{check_currencies, check_operators, check_range, check_timing},
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
 
-/// The most accounts, removed ones included.
-const MAX_ACCOUNTS: u64 = 2048;
+/// The most accounts before the first block of version 4.
+const MAX_LEGACY_ACCOUNTS: u64 = 2048;
+/// The highest limit on one member's open payments.
+const MAX_OPEN_PAYMENT_LIMIT: u64 = 1 << 20;
 /// A member with this many keys in its history can no longer rotate without the operators.
 const MAX_SELF_ROTATED_KEYS: usize = 128;
 /// The longest key history. A key's index fits in a `u16`.
 const MAX_KEYS: u64 = 4096;
 /// The longest name, BIC or clearing id: 140 characters of 4 bytes.
-const MAX_NAME_BYTES: u64 = 560;
+pub(super) const MAX_NAME_BYTES: u64 = 560;
 /// The most bytes of the configuration and the balances after a new account, name or currency.
 const MAX_STATE_BYTES: usize = 6 << 20;
 /// The most bytes of the configuration after a new client key. Clients read 8 MiB, and the rest
@@ -38,9 +40,11 @@ pub struct OperationContext<'a> {
     pub block_digest: Digest,
     /// The version of the executing block.
     pub block_version: BlockVersion,
+    /// The time of the executing block.
+    pub time_ms: u64,
     /// The debtor of the operation's bundle, whose authority the caller has checked.
     pub debtor: AccountId,
-    /// Returns whether any balance of an existing account is not zero.
+    /// Returns whether an existing account has a balance or an open payment.
     pub has_balance: &'a dyn Fn(AccountId) -> bool,
 }
 
@@ -50,7 +54,9 @@ pub struct OperationContext<'a> {
 pub enum OperationError {
     #[error("member {0} does not exist or is removed")]
     UnknownMember(AccountId),
-    #[error("member {0} has a balance; suspend it and defund every currency first")]
+    #[error(
+        "member {0} has a balance or open payments; suspend it and defund every currency first"
+    )]
     NonzeroBalance(AccountId),
     #[error("{identifier:?} already names member {member}, and never changes its meaning")]
     IdentifierInUse { identifier: String, member: AccountId },
@@ -75,6 +81,15 @@ pub enum OperationError {
          clients and new validators can read it"
     )]
     TooLarge { size_bytes: usize, max_bytes: usize },
+    #[error(
+        "the day {first_date} after 1970-01-01 has ended, or would end before now or before it starts; \
+         choose a later first date"
+    )]
+    PastCutover { first_date: u32 },
+    #[error("the directory would have two entries for {0:?} on one date")]
+    OverlappingPeriods(String),
+    #[error("the payment limits of {0:?} need distinct, listed currencies, and no negative amount")]
+    InvalidPaymentLimits(String),
     #[error(transparent)]
     InvalidValue(#[from] GenesisError),
     #[error(transparent)]
@@ -136,6 +151,7 @@ impl Configuration {
                     next.replace_key(member, None)?;
                     // Otherwise the bank that reopens the account would read all payloads.
                     next.supervisor.take_if(|supervisor| *supervisor == member);
+                    next.get_open_account(member)?.administrators = None;
                     if (context.has_balance)(member) {
                         return Err(OperationError::NonzeroBalance(member));
                     }
@@ -216,7 +232,25 @@ impl Configuration {
                 next.timing = Some(timing);
             }
             Operation::ResetLedgerTime => {}
+            Operation::AddMembers(members) => next.add_members(members)?,
+            Operation::SetAdministrators { member, administrators } => {
+                administrators.iter().try_for_each(|x| self.check_administrators(x))?;
+                next.get_open_account(*member)?.administrators.clone_from(administrators);
+            }
+            &Operation::SetOpenPaymentLimit { member, limit } => {
+                check_range("the limit", limit.unwrap_or(0).into(), 0, MAX_OPEN_PAYMENT_LIMIT)?;
+                next.get_open_account(member)?.open_payment_limit = limit;
+            }
+            &Operation::SetCutover(cutover) => next.set_cutover(cutover, context.time_ms)?,
+            Operation::ChangeDirectory { added, removed } => {
+                next.change_directory(added, removed)?
+            }
         }
+        let max_count = match context.block_version >= BlockVersion::V4 {
+            true => MAX_ACCOUNTS as u64,
+            false => MAX_LEGACY_ACCOUNTS,
+        };
+        check_range("the account count", next.members.len() as u64, 1, max_count)?;
         if context.block_version >= BlockVersion::V3 {
             next.check_size(operation)?;
         }
@@ -230,12 +264,18 @@ impl Configuration {
             | Operation::AddRegisteredMember { .. }
             | Operation::RenameMember { .. }
             | Operation::ChangeNames { .. }
+            | Operation::AddMembers(_)
+            | Operation::SetCutover(_)
             | Operation::AddCurrency(_) => {
                 (self.members.len() * self.currencies.len(), MAX_STATE_BYTES)
             }
-            Operation::RotateKey { .. } | Operation::ReplaceKey { key: Some(_), .. } => {
-                (0, MAX_CONFIGURATION_BYTES)
+            Operation::ChangeDirectory { added, .. } if !added.is_empty() => {
+                (self.members.len() * self.currencies.len(), MAX_STATE_BYTES)
             }
+            Operation::RotateKey { .. }
+            | Operation::ReplaceKey { key: Some(_), .. }
+            | Operation::SetAdministrators { administrators: Some(_), .. }
+            | Operation::SetOpenPaymentLimit { limit: Some(_), .. } => (0, MAX_CONFIGURATION_BYTES),
             _ => return Ok(()),
         };
         let size_bytes = crate::wire::to_bytes(self).len() + size_of::<i64>() * balance_count;
@@ -256,6 +296,19 @@ impl Configuration {
             Some(_) => Err(OperationError::KeyInUse(key)),
             None => Ok(KeyRecord { key, added_height: self.height, revoked_height: None }),
         }
+    }
+
+    fn check_administrators(&self, Administrators { keys, threshold }: &Administrators) -> Result {
+        let key_count = keys.len() as u64;
+        check_range("the number of administration keys", key_count, 1, MAX_OPERATOR_KEYS as u64)?;
+        check_range("the administration threshold", (*threshold).into(), 1, key_count)?;
+        for (index, key) in keys.iter().enumerate() {
+            self.create_key_record(*key)?;
+            if keys[..index].contains(key) {
+                return Err(OperationError::KeyInUse(*key));
+            }
+        }
+        Ok(())
     }
 
     fn replace_key(&mut self, member: AccountId, key: Option<PublicKey>) -> Result {
@@ -297,7 +350,6 @@ impl Configuration {
         let removed = self.find_reopened_account(identity);
         let member = removed.unwrap_or(AccountId(self.members.len() as u16));
         if removed.is_none() {
-            check_range("the account count", u64::from(member.0) + 1, 1, MAX_ACCOUNTS)?;
             self.members.push(Account::new(identity.name.clone()));
         }
         self.members[usize::from(member)].status = AccountStatus::Active;
@@ -309,9 +361,8 @@ impl Configuration {
     /// An identifier never moves to another account.
     fn rename_member(&mut self, member: AccountId, identity: &MemberIdentity) -> Result {
         let MemberIdentity { name, bic, clearing_id } = identity.clone();
-        check_range("the name's length", name.len() as u64, 1, MAX_NAME_BYTES)?;
+        check_name_lengths(identity)?;
         for identifier in bic.iter().chain(&clearing_id) {
-            check_range("an identifier's length", identifier.len() as u64, 1, MAX_NAME_BYTES)?;
             if let Some(member) = self.resolve_identifier(identifier).filter(|id| *id != member) {
                 let identifier = identifier.clone();
                 return Err(OperationError::IdentifierInUse { identifier, member });
@@ -324,7 +375,7 @@ impl Configuration {
         Ok(())
     }
 
-    fn resolve_identifier(&self, text: &str) -> Option<AccountId> {
+    pub(super) fn resolve_identifier(&self, text: &str) -> Option<AccountId> {
         find_member_by_clearing_id(self, text)
             .or_else(|| find_member_by_bic(self, text))
             .or_else(|| AccountId::iter_first(self.members.len()).find(|id| id.to_string() == text))
@@ -345,6 +396,16 @@ impl Account {
             clearing_id: clearing_id.clone().or_else(|| self.clearing_id.clone()),
         }
     }
+}
+
+pub(super) fn check_name_lengths(
+    MemberIdentity { name, bic, clearing_id }: &MemberIdentity,
+) -> Result {
+    check_range("the name's length", name.len() as u64, 1, MAX_NAME_BYTES)?;
+    for identifier in bic.iter().chain(clearing_id) {
+        check_range("an identifier's length", identifier.len() as u64, 1, MAX_NAME_BYTES)?;
+    }
+    Ok(())
 }
 
 fn replace_identifier(current: &mut Option<String>, former: &mut Vec<String>, new: Option<String>) {

@@ -10,8 +10,8 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Configuration;
-use crate::{AccountId, FIRST_RULE_VERSION, IdElements, RuleVersion};
+use super::{Account, Configuration, Cutover, Directory};
+use crate::{AccountId, Administrators, FIRST_RULE_VERSION, IdElements, RuleVersion};
 
 /// Precedes an encoding with extensions. Any other starts with the length of the network's name.
 const EXTENDED_PREFIX: [u8; 4] = u32::MAX.to_le_bytes();
@@ -21,30 +21,68 @@ const EXTENDED_PREFIX: [u8; 4] = u32::MAX.to_le_bytes();
 enum Extension {
     IdElements(Vec<(AccountId, IdElements)>),
     RuleVersion(RuleVersion),
+    Administrators(Vec<(AccountId, Administrators)>),
+    OpenPaymentLimits(Vec<(AccountId, u32)>),
+    Cutovers(Vec<Cutover>),
+    Directory(Directory),
 }
 
 impl Configuration {
     /// Returns the fields that differ from their defaults, in the order of the variants.
     fn list_extensions(&self) -> Vec<Extension> {
-        let id_elements = self.iter_accounts().map(|(id, account)| (id, account.id_elements));
-        let id_elements = Vec::from_iter(id_elements.filter(|item| !item.1.is_empty()));
         let extensions = [
-            (!id_elements.is_empty()).then_some(Extension::IdElements(id_elements)),
+            self.list_values(|account| Some(account.id_elements).filter(|x| !x.is_empty()))
+                .map(Extension::IdElements),
             (self.rule_version != FIRST_RULE_VERSION)
                 .then_some(Extension::RuleVersion(self.rule_version)),
+            self.list_values(|account| account.administrators.clone())
+                .map(Extension::Administrators),
+            self.list_values(|account| account.open_payment_limit)
+                .map(Extension::OpenPaymentLimits),
+            (!self.cutovers.is_empty()).then(|| Extension::Cutovers(self.cutovers.clone())),
+            (!self.directory.is_empty()).then(|| Extension::Directory(self.directory.clone())),
         ];
         extensions.into_iter().flatten().collect()
+    }
+
+    /// Returns the accounts for which `get_value` has a value, or `None` if there are none.
+    fn list_values<T>(&self, get_value: fn(&Account) -> Option<T>) -> Option<Vec<(AccountId, T)>> {
+        let values =
+            self.iter_accounts().filter_map(|(id, account)| Some((id, get_value(account)?)));
+        Some(Vec::from_iter(values)).filter(|values| !values.is_empty())
+    }
+
+    /// Returns `None` if `values` name an unknown account.
+    fn set_values<T>(
+        &mut self,
+        values: &[(AccountId, T)],
+        set_value: fn(&mut Account, &T),
+    ) -> Option<()> {
+        for (member, value) in values {
+            set_value(self.members.get_mut(usize::from(*member))?, value);
+        }
+        Some(())
     }
 
     /// Returns `None` if `extension` names an unknown account.
     fn apply_extension(&mut self, extension: &Extension) -> Option<()> {
         match extension {
             Extension::RuleVersion(rule_version) => self.rule_version = *rule_version,
-            Extension::IdElements(items) => {
-                for &(member, id_elements) in items {
-                    self.members.get_mut(usize::from(member))?.id_elements = id_elements;
-                }
+            Extension::IdElements(values) => {
+                self.set_values(values, |account, value| account.id_elements = *value)?;
             }
+            Extension::Administrators(values) => {
+                self.set_values(values, |account, value| {
+                    account.administrators = Some(value.clone())
+                })?;
+            }
+            Extension::OpenPaymentLimits(values) => {
+                self.set_values(values, |account, value| {
+                    account.open_payment_limit = Some(*value)
+                })?;
+            }
+            Extension::Cutovers(cutovers) => self.cutovers.clone_from(cutovers),
+            Extension::Directory(directory) => self.directory = directory.clone(),
         }
         Some(())
     }
@@ -61,6 +99,8 @@ impl Configuration {
             timing: BorshDeserialize::deserialize_reader(reader)?,
             committee: BorshDeserialize::deserialize_reader(reader)?,
             rule_version: FIRST_RULE_VERSION,
+            cutovers: Vec::new(),
+            directory: Directory::default(),
         })
     }
 }
@@ -83,6 +123,8 @@ impl BorshSerialize for Configuration {
             timing,
             committee,
             rule_version: _,
+            cutovers: _,
+            directory: _,
         } = self;
         (network_name, height, currencies, members, operator_keys).serialize(writer)?;
         (operator_threshold, supervisor, timing, committee).serialize(writer)

@@ -4,24 +4,35 @@
 //! Accounts, currencies and keys are never deleted, so the newest configuration describes every
 //! earlier entry too.
 
+mod calendar;
 mod certified;
 mod changes;
+mod directory;
 mod encoding;
 mod key_history;
+mod new_members;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{Digest, hash_value, signature::PublicKey};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    calendar::{Cutover, Turnover, derive_alert_id, derive_day_id},
     certified::CertifiedConfiguration,
     changes::{OperationContext, OperationError},
+    directory::{Directory, DirectoryEntry},
     key_history::{KeyHistory, KeyRecord},
 };
 use crate::{
-    AccountId, ClientKeys, CommitteeState, Currency, CurrencyCode, Entry, FIRST_RULE_VERSION,
-    Genesis, Height, IdElements, Member, OPERATOR, Outcome, RuleVersion, Timing,
+    AccountId, Administrators, ClientKeys, CommitteeState, Currency, CurrencyCode, Entry,
+    FIRST_RULE_VERSION, Genesis, Height, IdElements, Member, OPERATOR, Outcome, RuleVersion,
+    Timing,
 };
+
+/// The accounts' default limits on open payments sum to at most this.
+const DEFAULT_OPEN_PAYMENTS: usize = 1 << 22;
+/// The highest default limit of one account.
+const MAX_DEFAULT_OPEN_PAYMENTS: usize = 1 << 17;
 
 /// The changeable part of a network's definition. `encoding.rs` explains how to add a field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +59,12 @@ pub struct Configuration {
     pub committee: CommitteeState,
     /// The rules of the next block, unless that precedes the first block of version 4.
     pub rule_version: RuleVersion,
+    /// The ends of the business days, in the order of their dates. Without any, no day is closed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cutovers: Vec<Cutover>,
+    /// The indirect participants.
+    #[serde(default, skip_serializing_if = "Directory::is_empty")]
+    pub directory: Directory,
 }
 
 /// One member bank.
@@ -75,6 +92,14 @@ pub struct Account {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "IdElements::is_empty")]
     pub id_elements: IdElements,
+    /// The keys that may loosen its controls. Without them, nobody can.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub administrators: Option<Administrators>,
+    /// Replaces the default of [`Configuration::get_open_payment_limit`].
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub open_payment_limit: Option<u32>,
 }
 
 /// Which payments an account takes part in. The operator can fund and defund a suspended account.
@@ -116,6 +141,8 @@ impl Configuration {
             timing: None,
             committee: CommitteeState::from_genesis(genesis),
             rule_version: FIRST_RULE_VERSION,
+            cutovers: Vec::new(),
+            directory: Directory::default(),
         }
     }
 
@@ -158,6 +185,12 @@ impl Configuration {
             (_, Removed) => Some(Outcome::CreditorRemoved),
             _ => None,
         }
+    }
+
+    /// Returns the most reserved and queued payments of `debtor`. No debtor can use another's.
+    pub fn get_open_payment_limit(&self, debtor: AccountId) -> u32 {
+        let default = (DEFAULT_OPEN_PAYMENTS / self.members.len()).min(MAX_DEFAULT_OPEN_PAYMENTS);
+        self.get_account(debtor).and_then(|x| x.open_payment_limit).unwrap_or(default as u32)
     }
 
     /// Returns the keys of a member or of [`OPERATOR`].
@@ -214,6 +247,8 @@ impl Account {
             max_transfers_per_second: None,
             keys: KeyHistory::default(),
             id_elements: IdElements::default(),
+            administrators: None,
+            open_payment_limit: None,
         }
     }
 

@@ -132,6 +132,7 @@ fn each_invalid_operation_names_its_reason() {
         network_id: network.id,
         height: 9,
         debtor: member,
+        time_ms: 0,
         has_balance: &|_| true,
     };
     let list_keys =

@@ -120,6 +120,7 @@ fn apply_plan(
         block_digest: Digest::ZERO,
         block_version,
         debtor: OPERATOR,
+        time_ms: 0,
         has_balance: &|_| false,
     };
     Configuration::from_genesis(genesis).apply_operation(&plan, &context)

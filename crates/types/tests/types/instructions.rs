@@ -23,8 +23,14 @@ fn list_examples() -> Vec<(Instruction, usize)> {
     let message = Instruction { reference_hashes, ..build_transfer() };
     let full = Instruction { nonce: NonZeroU64::new(u64::MAX), ..message };
     let build_reservation = |leg_count| {
-        let link = Some(Link { digest: Digest([8; 32]), leg_count });
-        Instruction { kind: Kind::Reservation { deadline_ms: 9, link }, ..full }
+        let kind = Kind::LinkedReservation {
+            deadline_ms: 9,
+            link: Link { digest: Digest([8; 32]), leg_count },
+            leg_index: 1,
+            previous_debtor: AccountId(2),
+            next_debtor: AccountId(3),
+        };
+        Instruction { kind, ..full }
     };
     let extension = Kind::Extension { code: 1, fields: [2; 42] };
     vec![
@@ -36,9 +42,9 @@ fn list_examples() -> Vec<(Instruction, usize)> {
         (Instruction::new_key(ID, OTHER_ID), 50),
         (Instruction::new_close(ID, CloseReason::Duplicate { related_id: OTHER_ID }), 51),
         (Instruction::new_marker(ID, [1; 16]), 50),
-        (build_reservation(2), 148),
-        (build_reservation(3), 148),
-        (Instruction { kind: extension, ..full }, Instruction::MAX_ENCODED_BYTES),
+        (build_reservation(2), Instruction::MAX_ENCODED_BYTES),
+        (build_reservation(3), Instruction::MAX_ENCODED_BYTES),
+        (Instruction { kind: extension, ..full }, 149),
     ]
 }
 
@@ -112,7 +118,13 @@ fn a_bundle_has_only_well_formed_groups() {
         (vec![Instruction { amount: 1, ..close }], &kind_error),
         (vec![Instruction { kind: Kind::Notice, ..transfer }], &kind_error),
         (vec![Instruction { kind: Kind::Operation, ..transfer }], &kind_error),
-        (vec![Instruction { kind: Kind::Completion, ..transfer }], &kind_error),
+        (
+            vec![Instruction {
+                kind: Kind::Completion { first_entry: Default::default(), reason_code: None },
+                ..transfer
+            }],
+            &kind_error,
+        ),
     ];
     let build_bundle = |submitted_at_ms, instructions| Bundle {
         debtor: AccountId(1),

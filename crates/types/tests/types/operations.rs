@@ -29,6 +29,7 @@ fn apply_operation(
         block_digest: Digest::ZERO,
         block_version,
         debtor: OPERATOR,
+        time_ms: 0,
         has_balance: &|_| false,
     };
     configuration.apply_operation(operation, &context)

@@ -26,6 +26,7 @@ fn apply_operation(
         block_digest: Digest::ZERO,
         block_version: BlockVersion::CURRENT,
         debtor,
+        time_ms: 0,
         has_balance: &|_| false,
     };
     configuration.apply_operation(&operation, &context)

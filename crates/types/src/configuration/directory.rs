@@ -1,0 +1,124 @@
+//! The indirect participants: banks without an account, and the members that settle for them.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::{AccountStatus, Configuration, OperationError, changes::MAX_NAME_BYTES};
+use crate::{AccountId, CurrencyCode, genesis::check_range};
+
+/// Entries in the order of their identifiers and dates. Those of one identifier never overlap.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct Directory(Arc<Vec<DirectoryEntry>>);
+
+/// The member that settles for an indirect participant during a period.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DirectoryEntry {
+    /// The BIC or clearing id. The directory holds it in upper case, and without the branch `XXX`.
+    pub identifier: String,
+    /// The display name.
+    pub name: String,
+    /// The member that settles.
+    pub member: AccountId,
+    /// The first business date, in days since 1970-01-01.
+    pub first_date: u32,
+    /// The last business date, if the period ends.
+    pub last_date: Option<u32>,
+    /// The largest payment of the participant in each listed currency, in minor units. Its member
+    /// enforces that, because validators cannot read on whose behalf a payment is made.
+    pub payment_limits: Vec<(CurrencyCode, i64)>,
+}
+
+impl Directory {
+    /// Returns all entries.
+    pub fn get_entries(&self) -> &[DirectoryEntry] {
+        &self.0
+    }
+
+    /// Returns whether there is no entry.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns the entry of `identifier` on `business_date`, ignoring letter case. A branch's BIC
+    /// names its institution, unless that branch has an entry.
+    pub fn find_entry(&self, identifier: &str, business_date: u32) -> Option<&DirectoryEntry> {
+        let find_exact = |identifier: &str| {
+            let end = self.0.partition_point(|x| x.get_key() <= (identifier, business_date));
+            self.0[..end].last().filter(|entry| entry.covers_date(identifier, business_date))
+        };
+        let identifier = normalize_identifier(identifier);
+        find_exact(&identifier).or_else(|| find_exact(get_institution(&identifier)?))
+    }
+}
+
+impl DirectoryEntry {
+    fn get_key(&self) -> (&str, u32) {
+        (&self.identifier, self.first_date)
+    }
+
+    fn covers_date(&self, identifier: &str, date: u32) -> bool {
+        self.identifier == identifier
+            && (self.first_date..=self.last_date.unwrap_or(u32::MAX)).contains(&date)
+    }
+}
+
+impl Configuration {
+    /// Removes all entries of the identifiers `removed`, and then adds `added`.
+    pub(super) fn change_directory(
+        &mut self,
+        added: &[DirectoryEntry],
+        removed: &[String],
+    ) -> Result<(), OperationError> {
+        let removed = BTreeSet::from_iter(removed.iter().map(|text| normalize_identifier(text)));
+        let mut entries = self.directory.0.to_vec();
+        entries.retain(|entry| !removed.contains(&entry.identifier));
+        for entry in added {
+            self.check_directory_entry(entry)?;
+            let identifier = normalize_identifier(&entry.identifier);
+            entries.push(DirectoryEntry { identifier, ..entry.clone() });
+        }
+        entries.sort_by(|first, second| first.get_key().cmp(&second.get_key()));
+        match entries.windows(2).find(|x| x[0].covers_date(&x[1].identifier, x[1].first_date)) {
+            Some(pair) => Err(OperationError::OverlappingPeriods(pair[0].identifier.clone())),
+            None => {
+                self.directory = Directory(entries.into());
+                Ok(())
+            }
+        }
+    }
+
+    fn check_directory_entry(&self, entry: &DirectoryEntry) -> Result<(), OperationError> {
+        check_range("an identifier's length", entry.identifier.len() as u64, 1, MAX_NAME_BYTES)?;
+        check_range("the name's length", entry.name.len() as u64, 0, MAX_NAME_BYTES)?;
+        let last_date = entry.last_date.unwrap_or(u32::MAX);
+        check_range("first_date", entry.first_date.into(), 0, last_date.into())?;
+        (self.get_account(entry.member).filter(|account| account.status != AccountStatus::Removed))
+            .ok_or(OperationError::UnknownMember(entry.member))?;
+        let mut currencies = BTreeSet::new();
+        let is_valid = |&(code, amount): &(CurrencyCode, i64)| {
+            amount >= 0 && self.find_currency(code).is_some() && currencies.insert(code)
+        };
+        (entry.payment_limits.iter().all(is_valid).then_some(()))
+            .ok_or_else(|| OperationError::InvalidPaymentLimits(entry.identifier.clone()))
+    }
+}
+
+/// Returns the first 8 characters of `identifier` if it has the form of a branch's BIC.
+fn get_institution(identifier: &str) -> Option<&str> {
+    let bytes = identifier.as_bytes();
+    let is_bic = bytes.len() == 11
+        && bytes.iter().all(u8::is_ascii_alphanumeric)
+        && bytes[4..6].iter().all(u8::is_ascii_alphabetic);
+    is_bic.then(|| &identifier[..8])
+}
+
+fn normalize_identifier(text: &str) -> String {
+    let text = text.to_ascii_uppercase();
+    get_institution(&text).filter(|_| text.ends_with("XXX")).unwrap_or(&text).into()
+}
