@@ -10,7 +10,7 @@ const CONFIRMATION_US: u64 = 1_000_000;
 pub(crate) struct PauseDetector {
     /// The least length of a pause. A shorter run than half of it is *short*, and so is the age of
     /// the packets that are kept.
-    min_pause_us: u64,
+    pub min_pause_us: u64,
     drained_at_us: u64,
     /// When the current run ceases to be short.
     short_run_end_us: u64,

@@ -24,20 +24,15 @@ pub(crate) fn build_mesh_config(
         .map(build_peer)
         .collect();
     let own_address = peers[usize::from(own_index)].as_ref().map_or("", |peer| &peer.address);
-    let timing = network.genesis.timing;
+    let timing = TimingPolicy::new(network.genesis.timing);
     MeshConfig {
-        endpoint: transport::build_endpoint_config(
-            network.bounds,
-            &TimingPolicy::new(timing),
-            own_index,
-        ),
+        endpoint: transport::build_endpoint_config(network.bounds, &timing, own_index),
         wire_version: MESH_VERSION,
         network_id: network.id.0,
         key_seed: identity_key.to_bytes().into(),
         listen_address: choose_listen_address(config.mesh_listen_address.as_deref(), own_address),
         peers,
-        // A long tick implies scarce CPU: 3 ms at a tick of 25 ms, and 7 ms at 60.
-        drain_interval_us: 1000 * (timing.tick_ms / 8).clamp(1, 10),
+        drain_interval_us: timing.drain_interval_us,
         resolver: None,
         packet_filter: None,
     }

@@ -24,7 +24,8 @@ const EXTENDED_ROUND_INTERVAL: u64 = 4;
 pub struct Timing {
     /// The round trip of the slowest link between honest validators.
     pub round_trip_ms: u64,
-    /// The least time between two consensus steps of one validator.
+    /// The least tick: the time between two consensus steps of one validator. Validators lengthen
+    /// the tick while they lack CPU time.
     pub tick_ms: u64,
 }
 
@@ -68,6 +69,8 @@ pub struct TimingPolicy {
     pub summary_interval_us: u64,
     /// The longest time that a step waits for the execution of a block that was just finalized.
     pub execution_wait_us: u64,
+    /// The least time between two reads of the sockets. A long tick implies scarce CPU time.
+    pub drain_interval_us: u64,
     /// The mean time between two repairs on one link. Blind repeats take multiples of it.
     pub repeat_interval_us: u64,
     /// How long a packet's acknowledgement waits for the next frame.
@@ -100,7 +103,16 @@ impl Timing {
 impl TimingPolicy {
     /// Derives the timeouts from the genesis `timing`.
     pub fn new(timing: Timing) -> Self {
-        let (tick_us, round_trip_us) = (timing.tick_ms * 1000, timing.round_trip_ms * 1000);
+        Self::derive_timeouts(timing.tick_ms * 1000, timing.round_trip_ms * 1000)
+    }
+
+    /// Returns the timeouts for `tick_us` on the same network.
+    pub fn with_tick(self, tick_us: u64) -> Self {
+        let max_extension_us = self.max_extension_us;
+        Self { max_extension_us, ..Self::derive_timeouts(tick_us, self.round_trip_us) }
+    }
+
+    fn derive_timeouts(tick_us: u64, round_trip_us: u64) -> Self {
         let step_us = tick_us + round_trip_us / 2;
         let ack_delay_us = 5 * step_us / 2;
         Self {
@@ -123,6 +135,7 @@ impl TimingPolicy {
             summary_delay_us: 3 * step_us / 5,
             summary_interval_us: 3 * step_us / 10,
             execution_wait_us: step_us / 2,
+            drain_interval_us: (tick_us / 8).clamp(1000, 10_000),
             repeat_interval_us: 3 * tick_us,
             ack_delay_us,
             ack_timeout_us: round_trip_us + ack_delay_us + tick_us / 2,

@@ -50,6 +50,10 @@ impl BatchPipeline {
         Self { log, timing, due_us, verification, is_sync_due, is_deferred, sync_round: 0 }
     }
 
+    pub fn set_timing(&mut self, timing: TimingPolicy) {
+        self.timing = timing;
+    }
+
     /// Returns whether the next poll is due at once.
     pub fn is_deferred(&self) -> bool {
         self.is_deferred

@@ -7,13 +7,13 @@ use pelham_execution::{ExecutionResult, ExecutionTask};
 use pelham_mesh::Priority;
 use pelham_types::{
     BatchId, CommitteeProof, Cryptography, Evidence, Height, MemberSet, Network, Round,
-    ValidatorIndex,
+    TimingPolicy, ValidatorIndex,
     frame::{Message, Topic},
     peer_protocol::{PeerRequest, PeerResponse},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{LogJob, RestartStatus, ValidatorError, WorkerJob, validator::Stall};
+use crate::{LogJob, RestartStatus, ThreadUsage, ValidatorError, WorkerJob, validator::Stall};
 
 /// Matches a bulk response with its request.
 pub type RequestId = u64;
@@ -80,6 +80,8 @@ pub enum Input {
     Bundle(QueueChange),
     /// What the mesh now knows about the peers.
     Links(Links),
+    /// The totals of the thread that polls the node. Without them the tick follows only the peers.
+    Usage(ThreadUsage),
     /// The executor prepared or committed a block.
     Executed(ExecutionResult),
     /// A [`WorkerJob`] has finished. The next poll takes its result.
@@ -124,6 +126,8 @@ pub struct Output {
     pub unix_ms: Option<u64>,
     /// The bundles that still wait, for [`BundleInbox::replace_replica`](crate::BundleInbox::replace_replica).
     pub bundle_queue: Option<BundleQueue>,
+    /// The timeouts for the mesh, if the tick has changed.
+    pub timing: Option<TimingPolicy>,
     /// The proof of a later epoch. The driver enters it after sending `transmissions`.
     pub handover: Option<Arc<CommitteeProof>>,
 }
@@ -168,6 +172,8 @@ pub struct Status {
     pub first_signing_round: Round,
     /// The current round.
     pub round: Round,
+    /// The current tick.
+    pub tick_ms: u64,
     /// The highest height that is known to be finalized.
     pub finalized_height: Height,
     /// The highest height that this validator has executed.

@@ -46,6 +46,10 @@ impl Pace {
         Self { timing, epoch, flushed_at_us: 0, execution_wait_end_us: 0, busy_until_us: 0 }
     }
 
+    pub fn set_timing(&mut self, timing: TimingPolicy) {
+        self.timing = timing;
+    }
+
     pub fn enter_epoch(&mut self) {
         self.epoch = EpochPace::default();
     }

@@ -284,6 +284,10 @@ impl StartConditions {
     }
 }
 
+fn compute_abstention_timeout_us(timing: &TimingPolicy) -> u64 {
+    timing.idle_round_us + ABSTENTION_STALL_COUNT * timing.stall_us
+}
+
 impl Restart {
     pub fn new(
         quorum: usize,
@@ -303,12 +307,16 @@ impl Restart {
             is_mirror_current: conditions.mirror_check == MirrorCheck::LogIsCurrent,
             has_signed: conditions.has_signed,
             has_passed_check: false,
-            abstention_timeout_us: timing.idle_round_us + ABSTENTION_STALL_COUNT * timing.stall_us,
+            abstention_timeout_us: compute_abstention_timeout_us(timing),
             answered: MemberSet::default(),
             confirmed: MemberSet::default(),
             next_query_us: 0,
             answered_round: 0,
         }
+    }
+
+    pub fn set_timing(&mut self, timing: &TimingPolicy) {
+        self.abstention_timeout_us = compute_abstention_timeout_us(timing);
     }
 
     /// Asks the new committee, unless the validator signs and its log is known to be complete. Like

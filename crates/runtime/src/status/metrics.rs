@@ -41,8 +41,9 @@ pub(super) fn encode_metrics(report: &Report) -> String {
 
 impl Report {
     /// The values are in milliseconds.
-    fn list_time_gauges(&self) -> [Metric<i64>; 3] {
+    fn list_time_gauges(&self) -> [Metric<i64>; 4] {
         [
+            ("tick_seconds", "The current tick", self.tick_ms.cast_signed()),
             (
                 "ledger_time_seconds",
                 "The Unix time of the last executed block",

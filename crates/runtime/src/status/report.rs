@@ -52,6 +52,7 @@ pub(super) struct Report {
     pub is_conclusive: bool,
     pub voting_count: usize,
     pub round: Round,
+    pub tick_ms: u64,
     pub finalized_height: Height,
     pub executed_height: Height,
     pub certified_height: Height,
@@ -138,6 +139,7 @@ impl SharedStatus {
                 .as_ref()
                 .map_or(0, |snapshot| snapshot.peers.count_validators(PeerState::Voting)),
             round: status.round,
+            tick_ms: status.tick_ms,
             finalized_height: status.finalized_height,
             executed_height: status.executed_height,
             certified_height: snapshot.as_ref().map_or(0, |snapshot| snapshot.certified_height),
