@@ -4,6 +4,6 @@
 
 **Cause.** Only the connecting side names its release, and peers connect only to the holders of chunks.
 
-**Open, and not attempted.** The answer is unknown, not wrong. The listener would have to name its release, which changes the wire format and rules out a rolling upgrade, or every peer would have to connect only for this.
+**Fixed** by [the status in packet headers](status-in-packet-headers.md).
 
-**Test.** `known_issue_added_validator_does_not_report_the_versions_of_its_peers`.
+**Test.** `added_validator_reports_the_versions_of_its_peers`.

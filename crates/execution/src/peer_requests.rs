@@ -143,7 +143,7 @@ impl<'a> BatchFinder<'a> {
 }
 
 impl Store {
-    /// Answers any request except `RepairStatus`, with bounded work. Any error gives `Unavailable`.
+    /// Answers any request with bounded work. Any error gives `Unavailable`.
     pub fn handle_peer_request(&self, request: &PeerRequest) -> PeerResponse {
         let response = self.detect_damage(|| match request {
             PeerRequest::Certificate(height) => self.serve_certificate((*height).max(1)),

@@ -61,11 +61,6 @@ impl PeerRanking {
         self.peers[usize::from(peer)].prior_rate = 1.0;
     }
 
-    /// Returns the argument of [`Self::new`].
-    pub fn get_preference_order(&self) -> &[ValidatorIndex] {
-        &self.preference_order
-    }
-
     /// Returns all peers, best first.
     pub fn rank_peers(&self, now_us: u64) -> Vec<ValidatorIndex> {
         let mut peers = self.preference_order.clone();

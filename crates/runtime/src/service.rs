@@ -86,11 +86,9 @@ impl Service {
                 self.committee_server.serve_connection(connection, role);
                 continue;
             };
-            if let Some(version) = connection.get_peer_release() {
-                match caller {
-                    Caller::Validator(peer) => status.versions.lock().record_peer(peer, version),
-                    Caller::Client(member) => status.versions.lock().record_client(member, version),
-                }
+            if let (Caller::Client(member), Some(version)) = (caller, connection.get_peer_release())
+            {
+                status.versions.lock().record_client(member, version);
             }
             match caller {
                 Caller::Validator(peer) => {

@@ -5,16 +5,16 @@
 //! - [`SyncService::read_payloads`] returns any certified transfer's payload, from slices of its
 //!   holders' chunks. It trusts only what the debtor signed.
 //! - [`SyncService::run_repair`] recomputes the chunks that this validator missed, and
-//!   [`SyncService::get_durability`] reports the progress of all validators' repairs.
+//!   [`SyncService::get_repair_status`] reports its progress.
 //!
 //! | module | job |
 //! | --- | --- |
 //! | `pool` | spare connections for blocks, batches and certificates, and those of a snapshot download |
-//! | `holders` | standing connections to each peer, and the peers' ranks |
+//! | `holders` | connections that stay open after their first use, and the peers' ranks |
 //! | `downlink` | extending timeouts while this validator's own link is saturated |
 //! | `collector` | asks holders until each of some bundles has enough pieces |
 //! | `payloads`, `chunks` | decoding from slices, and from whole chunks with proofs |
-//! | `repair`, `durability` | chunk repair, and the number of disks that may still be lost |
+//! | `repair`, `repair_status` | chunk repair, and the number of lost batches |
 //! | `certificates` | fetching certificates for long gaps in the history |
 //! | `server`, `throttle` | answering peers within a budget |
 //!
@@ -29,11 +29,11 @@ mod clock;
 mod collector;
 mod dialer;
 mod downlink;
-mod durability;
 mod holders;
 mod payloads;
 mod pool;
 mod repair;
+mod repair_status;
 mod server;
 mod throttle;
 
@@ -46,18 +46,19 @@ use pelham_types::{
     Epoch, Network, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
 };
+use tokio::sync::Notify;
 
 pub use self::{
     blocking::measure_cpu_time,
-    durability::Durability,
     payloads::{LIVE_HEIGHT_COUNT, PayloadError, PayloadLocation},
     pool::ConnectionPool,
+    repair_status::RepairStatus,
     throttle::{Permit, Throttle},
 };
 use self::{
     downlink::RequestMeter,
-    durability::RepairReports,
     holders::{Holders, Priority},
+    repair_status::RepairReports,
     server::Server,
 };
 
@@ -94,6 +95,10 @@ pub struct SyncService {
     background_holders: Holders,
     server: Server,
     repair_reports: Mutex<RepairReports>,
+    /// Wakes the task that counts the lost batches.
+    count_requested: Notify,
+    /// Wakes the repair after a count above 0.
+    loss_found: Notify,
 }
 
 impl SyncService {
@@ -113,6 +118,8 @@ impl SyncService {
             live_holders,
             background_holders,
             repair_reports: Mutex::default(),
+            count_requested: Notify::new(),
+            loss_found: Notify::new(),
         })
     }
 

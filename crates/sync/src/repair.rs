@@ -10,8 +10,8 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use pelham_crypto::erasure::Chunk;
 use pelham_execution::{MissingBatch, PayloadCommitment, RepairedBatch, Store, StoreError};
-use pelham_types::{BATCH_WINDOW_ROUNDS, Height, Round, ValidatorIndex};
-use tokio::time::{Instant, sleep, sleep_until};
+use pelham_types::{Height, ValidatorIndex};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{
     SyncService,
@@ -134,55 +134,13 @@ impl RoutineSchedule {
 }
 
 impl SyncService {
-    /// Repairs chunks, fetches missing certificates and maintains [`Self::get_durability`] for as long as the validator runs.
-    /// Returns only if a write fails.
-    ///
-    /// `get_first_signing_round` returns the first round of the current disk's signatures, which is
-    /// 1 unless it replaced another, or `None` while the validator is starting or catching up.
-    pub async fn run_repair(
-        &self,
-        get_first_signing_round: impl Fn() -> Option<Round> + Send + Sync,
-    ) -> StoreError {
+    /// Repairs chunks, fetches missing certificates and maintains [`Self::get_repair_status`] for as
+    /// long as the validator runs. Returns only if a write fails.
+    pub async fn run_repair(&self) -> StoreError {
         tokio::select! {
             error = self.repair_chunks() => error,
             error = self.fill_certificate_gaps() => error,
-            never = self.count_lost_batches(&get_first_signing_round) => match never {},
-            never = self.poll_repair_status() => match never {},
-        }
-    }
-
-    async fn count_lost_batches(
-        &self,
-        get_first_signing_round: &impl Fn() -> Option<Round>,
-    ) -> std::convert::Infallible {
-        loop {
-            // A pass that ends after this read has queued its heights before the next count.
-            let is_restoring = self.store.has_unrestored_data();
-            let end_height = get_first_signing_round().map(|round| {
-                // The lost disk ACKed only earlier batches, which blocks up to here may include.
-                let end_height = if round > 1 { round + 2 * BATCH_WINDOW_ROUNDS } else { 0 };
-                end_height.max(self.store.archive.get_last_restored_height() + 1)
-            });
-            let count = match end_height {
-                None => None,
-                Some(1) => Some(0),
-                Some(end_height) => {
-                    let store = self.store.clone();
-                    let excluded = self.repair_reports.lock().unrecoverable_heights.clone();
-                    run_blocking(move || {
-                        store.get_chunk_repair().count_unrepaired_batches(end_height, &excluded)
-                    })
-                    .await
-                    .ok()
-                }
-            };
-            let count = count.filter(|count| *count > 0 || !is_restoring);
-            let previous =
-                std::mem::replace(&mut self.repair_reports.lock().lost_batch_count, count);
-            if let (Some(1..), Some(0)) = (previous, count) {
-                tracing::info!("repaired all chunks that the lost disk or objects may have held");
-            }
-            sleep(POLL_INTERVAL / 5).await;
+            never = self.count_lost_batches() => match never {},
         }
     }
 
@@ -196,13 +154,13 @@ impl SyncService {
             Instant::now(),
         );
         loop {
-            let is_urgent = self.repair_reports.lock().lost_batch_count.is_some_and(|x| x > 0);
-            let is_postponed = match is_urgent {
-                true => self.store.archive.has_backlog(),
-                false => !schedule.try_start_step(Instant::now()),
-            };
-            if is_postponed {
+            let is_urgent = self.get_repair_status().lost_batch_count.is_some_and(|x| x > 0);
+            if is_urgent && self.store.archive.has_backlog() {
                 sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            if !is_urgent && !schedule.try_start_step(Instant::now()) {
+                _ = timeout_at(schedule.next_step_at, self.loss_found.notified()).await;
                 continue;
             }
             let bytes_per_second = get_repair_rate(load_meter.sample_load(&self.store), is_urgent);
@@ -211,7 +169,7 @@ impl SyncService {
                 Err(error) => return error,
             }
             if saved_at.elapsed() >= SAVE_INTERVAL {
-                if let lost_batch_count @ 1.. = self.get_durability().lost_batch_count {
+                if let Some(lost_batch_count @ 1..) = self.get_repair_status().lost_batch_count {
                     let payload_mb_per_s = payload_bytes as u128 / saved_at.elapsed().as_micros();
                     tracing::info!(lost_batch_count, payload_mb_per_s, "repairing chunks");
                 }

@@ -149,7 +149,6 @@ impl SyncService {
         let first_height = self.store.get_executed_height().saturating_sub(RECENT_HEIGHT_COUNT);
         let is_recent = |address: &BundleAddress| address.height >= first_height;
         match request {
-            PeerRequest::RepairStatus => (recent_slices, 0),
             PeerRequest::Slices(queries) if queries.iter().all(|x| is_recent(&x.address)) => {
                 (recent_slices, 0)
             }
@@ -183,9 +182,6 @@ impl SyncService {
         };
         let response_in_memory = match &request {
             PeerRequest::Slices(queries) => self.store.chunk_caches.get_cached_slices(queries),
-            PeerRequest::RepairStatus => {
-                Some(PeerResponse::RepairStatus(self.get_durability().is_complete))
-            }
             _ => None,
         };
         if let Some(response) = response_in_memory {

@@ -70,8 +70,6 @@ pub enum PeerRequest {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_SLICE_QUERIES, _>")]
         Vec<SliceQuery>,
     ),
-    /// Whether the responder has every chunk that it has ever acknowledged.
-    RepairStatus,
     /// The responder's newest certified state.
     SnapshotHead,
     /// The full links of the ID chain with these indexes.
@@ -107,8 +105,6 @@ pub enum PeerResponse {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_SLICE_QUERIES, _>")]
         Vec<Option<Bytes>>,
     ),
-    /// Answers [`PeerRequest::RepairStatus`].
-    RepairStatus(bool),
     /// The responder has nothing to return, or is rate-limiting the requester.
     Unavailable,
     /// Answers [`PeerRequest::SnapshotHead`] with an encoded head, if the responder has one.

@@ -77,7 +77,6 @@ pub fn corrupt_response(
         PeerResponse::Slices(slices) => {
             slices.iter_mut().flatten().for_each(|slice| *slice = flip_bits(slice))
         }
-        PeerResponse::RepairStatus(is_repaired) => *is_repaired = !*is_repaired,
         PeerResponse::SnapshotHead(Some(head)) => {
             let mut bytes = head.to_vec();
             bytes[rng.random_range(0..head.len())] ^= 1;

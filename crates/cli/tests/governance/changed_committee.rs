@@ -103,10 +103,8 @@ fn cluster_commands_count_the_validators_that_run_from_other_directories() {
     wait_for_exit_code(&test, 1);
 }
 
-/// See `journal/added-validator-lacks-versions.md`.
 #[test]
-#[should_panic(expected = "the added validator lacks a peer's version")]
-fn known_issue_added_validator_does_not_report_the_versions_of_its_peers() {
+fn added_validator_reports_the_versions_of_its_peers() {
     let mut test = TestCluster::start();
     let (addition, _) = test.start_candidate(6);
     test.apply_change(&format!("committee change --add {addition}"));

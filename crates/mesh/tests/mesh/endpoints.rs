@@ -532,3 +532,23 @@ fn cut_off_after_long_delays_is_repaired_by_the_next_heartbeat_or_message() {
         assert!(cluster.list_messages(1).contains(&&b"vote"[..]), "{has_next_message}");
     }
 }
+
+#[test]
+fn status_follows_the_newest_packet_and_ignores_replays() {
+    let (mut cluster, mut captured) = (Cluster::start_connected(2, 1400), Vec::new());
+    let get_status = |cluster: &Cluster| cluster.endpoints[1].get_link_status(0, 0).peer_status;
+    cluster.endpoints[0].set_own_status(7);
+    cluster.run(1000, |_, packet| {
+        captured.push(packet.clone());
+        true
+    });
+    assert_eq!(get_status(&cluster), Some(7));
+
+    cluster.endpoints[0] = create_endpoint(0, 2);
+    cluster.endpoints[0].set_own_status(u32::MAX);
+    cluster.run(1000, |_, _| true);
+    for packet in &captured {
+        cluster.deliver_packet(packet);
+        assert_eq!(get_status(&cluster), Some(u32::MAX));
+    }
+}

@@ -3,12 +3,13 @@
 use std::time::{Duration, Instant};
 
 use pelham_gateway::GatewayMetrics;
-use pelham_sync::Durability;
 use pelham_types::{Digest, Height, Round, ValidatorIndex};
 use pelham_validator::{Counters, Phase, Status};
 use serde::Serialize;
 
-use super::{SharedStatus, peers::PeerState, shared::Snapshot, versions::ClientReport};
+use super::{
+    Advertisement, SharedStatus, peers::PeerState, shared::Snapshot, versions::ClientReport,
+};
 use crate::archiving::StorageReport;
 
 /// A younger certificate outweighs the count of voters, which an attack that rotates over its
@@ -114,7 +115,7 @@ impl SharedStatus {
         let status = snapshot.as_ref().map_or(&initial_status, |snapshot| &snapshot.status);
         let (store, gateway) = self.services.get().map(|(store, gateway)| (store, gateway)).unzip();
         let progress = store.map(|store| store.get_execution_progress()).unwrap_or_default();
-        let durability = self.get_durability();
+        let repair_status = self.get_repair_status();
         let unready_reason = self.check_readiness().err();
         Report {
             version: env!("CARGO_PKG_VERSION"),
@@ -155,11 +156,11 @@ impl SharedStatus {
             unrepaired_batch_count: store
                 .and_then(|store| store.get_chunk_repair().get_unrepaired_batch_count().ok())
                 .unwrap_or(0),
-            is_repaired: durability.is_repaired,
-            lost_batch_count: durability.lost_batch_count,
-            lost_payload_height_count: durability.unrecoverable_height_count,
+            is_repaired: repair_status.is_repaired,
+            lost_batch_count: repair_status.lost_batch_count.unwrap_or(0),
+            lost_payload_height_count: repair_status.unrecoverable_height_count,
             missing_height_count: self.count_missing_heights(),
-            disk_loss_margin: durability.disk_loss_margin,
+            disk_loss_margin: self.compute_disk_loss_margin(snapshot.as_deref(), repair_status),
             written_bytes: self.file_system.get_written_bytes(),
             fsync_latency: *self.fsync_latency.lock(),
             storage: self.storage.lock().clone().merge_findings(self.count_lost_segments()),
@@ -198,8 +199,7 @@ impl SharedStatus {
     }
 
     fn describe_peers(&self, status: &Status, snapshot: Option<&Snapshot>) -> Vec<PeerReport> {
-        let Durability { incomplete_validators: incomplete, known_validators, .. } =
-            self.get_durability();
+        let own_status = self.get_repair_status();
         let network = self.get_network();
         let configuration = self.services.get().map(|(store, _)| store.get_configuration());
         let configuration = configuration.as_ref().unwrap_or(&network.genesis_configuration);
@@ -214,17 +214,22 @@ impl SharedStatus {
             let state = snapshot
                 .and_then(|snapshot| snapshot.peers.states.get(usize::from(index)).copied());
             let (state, since) = state.unwrap_or((PeerState::Unreachable, self.started_at));
+            let is_complete = self.is_complete(index, snapshot, own_status);
+            let advertisement = match index == self.own_index {
+                true => Some(Advertisement::new(own_status.is_complete)),
+                false => link.peer_status.map(Advertisement),
+            };
             PeerReport {
                 index,
                 name: account.map_or(&validator_info.name, |account| &account.name).clone(),
                 bic: account.and_then(|account| account.bic.clone()),
                 mesh_address: network.get_addresses(index, validator_info).mesh_address,
-                version: self.versions.lock().get_peer_version(index),
+                version: advertisement.map(Advertisement::format_version),
                 state,
                 state_duration_ms: since.elapsed().as_millis() as u64,
                 round: status.peer_rounds.get(usize::from(index)).copied().unwrap_or(0),
-                is_repaired: snapshot.is_some() && !incomplete.contains(index),
-                is_repair_known: known_validators.contains(index),
+                is_repaired: is_complete == Some(true),
+                is_repair_known: is_complete.is_some(),
                 is_link_up: link.is_up,
                 is_faulty: status.faulty.contains(index)
                     || self.malformed_messages.has_sender(index),

@@ -1,8 +1,8 @@
-//! The releases that peers and clients name when they connect. They are claims, for operators only.
+//! The releases that clients name when they connect. They are claims, for operators only.
 
 use std::{collections::BTreeMap, time::Instant};
 
-use pelham_types::{AccountId, ValidatorIndex};
+use pelham_types::AccountId;
 use serde::Serialize;
 
 /// A further version of one member replaces the one that connected least recently.
@@ -10,7 +10,6 @@ const MAX_VERSIONS_PER_MEMBER: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Versions {
-    peers: BTreeMap<ValidatorIndex, String>,
     /// Each version with the time of its last connection, oldest first.
     clients: BTreeMap<AccountId, Vec<(String, Instant)>>,
 }
@@ -24,10 +23,6 @@ pub(super) struct ClientReport {
 }
 
 impl Versions {
-    pub fn record_peer(&mut self, peer: ValidatorIndex, version: &str) {
-        self.peers.insert(peer, version.into());
-    }
-
     pub fn record_client(&mut self, member: AccountId, version: &str) {
         let versions = self.clients.entry(member).or_default();
         versions.retain(|(known, _)| known != version);
@@ -35,10 +30,6 @@ impl Versions {
             versions.remove(0);
         }
         versions.push((version.into(), Instant::now()));
-    }
-
-    pub(super) fn get_peer_version(&self, peer: ValidatorIndex) -> Option<String> {
-        self.peers.get(&peer).cloned()
     }
 
     pub(super) fn describe_clients(&self) -> Vec<ClientReport> {

@@ -155,7 +155,7 @@ impl Connection {
     fn plan_write(&self, planned_us: Option<u64>) -> u64 {
         let now_us = get_time_us();
         match self.requests.back().map(|newest| &newest.request) {
-            Some(PeerRequest::Slices(_) | PeerRequest::Chunks(_) | PeerRequest::RepairStatus) => {
+            Some(PeerRequest::Slices(_) | PeerRequest::Chunks(_)) => {
                 planned_us.unwrap_or_else(|| {
                     let mut bucket = self.write_bucket.lock();
                     bucket.charge_tokens(now_us, 1);

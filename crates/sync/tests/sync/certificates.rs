@@ -18,7 +18,7 @@ async fn a_gap_gets_a_certificate_from_the_only_peer_that_has_one() {
     let (sync, store) = (Arc::clone(&cluster.nodes[0].sync), &cluster.nodes[0].store);
     let expected = PeerResponse::Certificate(Box::new(certified));
     tokio::select! {
-        error = sync.run_repair(|| Some(1)) => panic!("{error}"),
+        error = sync.run_repair() => panic!("{error}"),
         () = wait_until(|| store.handle_peer_request(&PeerRequest::Certificate(1)) == expected) => {}
     }
 }

@@ -183,7 +183,7 @@ async fn the_absence_of_a_chunk_is_cached_until_its_repair() {
     assert_eq!(store.handle_peer_request(&request), denial);
     assert_eq!(store.chunk_caches.get_cached_slices(&queries), Some(denial.clone()));
     tokio::select! {
-        error = sync.run_repair(|| Some(1)) => panic!("{error}"),
+        error = sync.run_repair() => panic!("{error}"),
         () = wait_until(|| store.handle_peer_request(&request) != denial) => {}
     }
 }

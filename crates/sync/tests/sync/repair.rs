@@ -7,7 +7,8 @@ use crate::{Behavior, Cluster, Node, add_contiguous_block, build_chain, wait_unt
 
 fn start_repair(node: &Node) {
     let sync = node.sync.clone();
-    tokio::spawn(async move { panic!("{}", sync.run_repair(|| Some(100)).await) });
+    sync.set_first_signing_round(Some(100));
+    tokio::spawn(async move { panic!("{}", sync.run_repair().await) });
 }
 
 pub fn count_unrepaired(node: &Node) -> u64 {
@@ -46,26 +47,19 @@ async fn repair_continues_after_an_outage_and_past_a_bad_encoding() {
 }
 
 #[tokio::test]
-async fn a_replaced_disk_lowers_the_margin_until_it_is_repaired() {
+async fn a_replaced_disk_is_incomplete_until_it_is_repaired() {
     let chain = build_chain(6, 2);
     let cluster = Cluster::start(&chain, &[2, 3, 4, 5].map(ValidatorIndex)).await;
     cluster.set_behavior([0], Behavior::CorruptSlice { bundle_index: 0 });
     cluster.nodes.iter().for_each(start_repair);
-    let get_durability = |index: usize| cluster.nodes[index].sync.get_durability();
-    wait_until(|| get_durability(1).is_repaired && get_durability(5).lost_batch_count == 4).await;
-    wait_until(|| !get_durability(5).incomplete_validators.contains(ValidatorIndex(1))).await;
-    assert!(!get_durability(5).is_repaired);
-    assert_eq!(
-        Vec::from_iter(get_durability(1).incomplete_validators.iter()),
-        [0, 2, 3, 4, 5].map(ValidatorIndex)
-    );
-    assert_eq!(get_durability(1).disk_loss_margin, 0);
+    let get_status = |index: usize| cluster.nodes[index].sync.get_repair_status();
+    let are_counted = || (2..6).all(|index| get_status(index).lost_batch_count == Some(4));
+    wait_until(|| get_status(1).is_complete && are_counted()).await;
+    assert!((2..6).all(|index| !get_status(index).is_repaired && !get_status(index).is_complete));
 
     cluster.set_behavior([0], Behavior::Honest);
-    wait_until(|| (0..6).all(|index| get_durability(index).disk_loss_margin == 2)).await;
+    wait_until(|| (0..6).all(|index| get_status(index).is_complete)).await;
     assert!(cluster.nodes.iter().all(|node| count_unrepaired(node) == 0));
-    cluster.set_behavior([3], Behavior::Silent);
-    wait_until(|| get_durability(1).disk_loss_margin == 1).await;
 }
 
 #[tokio::test]
@@ -76,18 +70,16 @@ async fn unrecoverable_batches_stop_counting_as_lost_once_every_possible_holder_
     start_repair(&cluster.nodes[5]);
     // More requests than one repair step and its check send.
     wait_until(|| cluster.sum_counters(|node| &node.chunk_request_count) > 60).await;
-    assert_eq!(cluster.nodes[5].sync.get_durability().lost_batch_count, 4);
+    assert_eq!(cluster.nodes[5].sync.get_repair_status().lost_batch_count, Some(4));
     // The import from the archive must not wait for a peer that does not answer.
     wait_until(|| cluster.nodes[5].sync.get_last_failed_height() == 2).await;
 
     cluster.set_behavior([1], Behavior::Honest);
     cluster.nodes[..5].iter().for_each(start_repair);
-    wait_until(|| {
-        cluster.nodes.iter().all(|node| node.sync.get_durability().disk_loss_margin == 2)
-    })
-    .await;
+    wait_until(|| cluster.nodes.iter().all(|node| node.sync.get_repair_status().is_complete)).await;
     assert_eq!(count_unrepaired(&cluster.nodes[5]), 4);
-    let count_lost_heights = || cluster.nodes[5].sync.get_durability().unrecoverable_height_count;
+    let count_lost_heights =
+        || cluster.nodes[5].sync.get_repair_status().unrecoverable_height_count;
     assert_eq!(count_lost_heights(), 2);
 
     // A second holder gets its chunks back, as from a backup.
@@ -105,13 +97,14 @@ async fn unrecoverable_batches_stop_counting_as_lost_once_every_possible_holder_
 async fn missed_batches_count_as_lost_only_after_a_lost_disk() {
     let cluster = Cluster::start(&build_chain(6, 2), &[0, 1, 2, 3, 4, 5].map(ValidatorIndex)).await;
     let (intact, starting) = (&cluster.nodes[0].sync, &cluster.nodes[1].sync);
+    intact.set_first_signing_round(Some(1));
     tokio::select! {
-        error = intact.run_repair(|| Some(1)) => panic!("{error}"),
-        error = starting.run_repair(|| None) => panic!("{error}"),
-        () = wait_until(|| intact.get_durability().is_repaired) => {}
+        error = intact.run_repair() => panic!("{error}"),
+        error = starting.run_repair() => panic!("{error}"),
+        () = wait_until(|| intact.get_repair_status().is_repaired) => {}
     }
     assert_eq!(count_unrepaired(&cluster.nodes[0]), 4);
-    assert!(!starting.get_durability().is_repaired);
+    assert!(!starting.get_repair_status().is_repaired);
 }
 
 /// A repaired disk has no chunk of a bad encoding, so later repairs and reads use its verdict.
@@ -140,20 +133,16 @@ async fn known_issue_lost_payload_has_no_final_answer() {
 }
 
 #[tokio::test]
-async fn long_tick_does_not_delay_the_polls_of_the_margin() {
-    let mut chain = build_chain(6, 2);
-    chain.keys.genesis.timing.tick_ms = 1000;
-    let cluster = Cluster::start(&chain, &[]).await;
-    cluster.nodes.iter().for_each(start_repair);
-    // Each change needs a poll of every peer. At one poll in 4 ticks, these exceed the timeout.
-    let observe_changes = async {
-        for (behavior, margin) in [(Behavior::Honest, 2), (Behavior::Deleted, 1)].repeat(2) {
-            cluster.set_behavior([3], behavior);
-            wait_until(|| cluster.nodes[1].sync.get_durability().disk_loss_margin == margin).await;
-        }
-    };
-    let timeout = std::time::Duration::from_secs(4 * 12);
-    tokio::time::timeout(timeout, observe_changes).await.expect("disk_loss_margin is stale");
+async fn validator_that_has_lost_nothing_opens_no_connection() {
+    let cluster = Cluster::start(&build_chain(6, 2), &[]).await;
+    let sync = &cluster.nodes[0].sync;
+    sync.set_first_signing_round(Some(1));
+    tokio::select! {
+        error = sync.run_repair() => panic!("{error}"),
+        () = tokio::time::sleep(std::time::Duration::from_secs(1)) => {}
+    }
+    assert!(sync.get_repair_status().is_complete);
+    assert!(cluster.nodes.iter().all(|node| node.connections.lock().is_empty()));
 }
 
 #[tokio::test]
@@ -165,10 +154,10 @@ async fn vacant_index_is_not_a_possible_holder_of_an_unrecoverable_batch() {
     epoch.validator_set.validators[1] = None;
     node.sync.set_epoch(epoch.into());
     start_repair(node);
-    wait_until(|| node.sync.get_durability().is_repaired).await;
-    assert_eq!(node.sync.get_durability().unrecoverable_height_count, 2);
+    wait_until(|| node.sync.get_repair_status().is_repaired).await;
+    assert_eq!(node.sync.get_repair_status().unrecoverable_height_count, 2);
 
     // The index is filled again, by a validator that has its chunks.
     node.sync.set_epoch(chain.network.epoch.clone());
-    wait_until(|| node.sync.get_durability().unrecoverable_height_count == 0).await;
+    wait_until(|| node.sync.get_repair_status().unrecoverable_height_count == 0).await;
 }

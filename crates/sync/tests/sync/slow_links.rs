@@ -92,7 +92,8 @@ async fn check_slow_repair(holder_count: usize) {
     let (chain, cluster, network) = start_remote_cluster(Link::new(BUNDLE_BYTES / 8)).await;
     cluster.set_behavior(1 + holder_count..6, Behavior::Deleted);
     let sync = SyncService::new(create_setup(&chain, &network, OWN_INDEX, &cluster.nodes[0].store));
-    tokio::spawn(async move { panic!("{}", sync.run_repair(|| Some(100)).await) });
+    sync.set_first_signing_round(Some(100));
+    tokio::spawn(async move { panic!("{}", sync.run_repair().await) });
     wait_until(|| count_unrepaired(&cluster.nodes[0]) == 0).await;
 }
 
@@ -134,7 +135,7 @@ async fn other_connections_of_a_peer_do_not_extend_a_request_that_it_withholds()
     let pool = ConnectionPool::new(network, create_identity(&chain, OWN_INDEX), None);
     let withheld_request = async {
         let extend_timeout = || panic!("the timeout of the withheld request was extended");
-        pool.send_extensible_request(ValidatorIndex(1), &PeerRequest::RepairStatus, extend_timeout)
+        pool.send_extensible_request(ValidatorIndex(1), &PeerRequest::SnapshotHead, extend_timeout)
             .await;
         std::future::pending().await
     };
