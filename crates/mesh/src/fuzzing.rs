@@ -1,8 +1,10 @@
 //! Fuzzes two endpoints with lost, reordered, duplicated and edited packets.
 
-use bytes::Bytes;
+use pelham_types::ValidatorIndex;
 
-use crate::{Endpoint, EndpointConfig, LinkTiming, PacketId, PacketSink, Priority, Publication};
+use crate::{
+    Content, Endpoint, EndpointConfig, LinkTiming, PacketId, PacketSink, Priority, Publication,
+};
 
 const PACKET_BYTES: usize = 1200;
 
@@ -64,13 +66,17 @@ pub fn fuzz_link(bytes: &[u8]) {
         let packet_index = usize::from(operation[1]) % wire.0.len().max(1);
         match operation[0] % 8 {
             0 => {
-                let message = Bytes::from(create_message(value));
+                let (message, peer) =
+                    (create_message(value), ValidatorIndex::from_position(1 - side));
+                let (prefix, suffix) = message.split_at(message.len() / 2);
+                let mut content = Content::new(prefix.to_vec());
+                content.start_suffix(peer).extend(suffix);
                 let publication = Publication {
                     topic: value,
                     repeats_urgent: false,
                     is_superseding: value % 3 == 0,
-                    prefix: message.slice(..message.len() / 2),
-                    recipients: vec![(1 - side, message.slice(message.len() / 2..))],
+                    recipients: [peer].into_iter().collect(),
+                    content,
                 };
                 endpoints[side].publish_message(publication, Priority::Normal);
             }

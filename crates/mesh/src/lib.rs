@@ -22,6 +22,7 @@ mod endpoint;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod link;
+mod messages;
 mod packet;
 mod packet_size;
 mod partial_message;
@@ -31,8 +32,9 @@ mod receiver;
 mod sender;
 mod socket;
 
-pub use endpoint::{Connectivity, Endpoint, EndpointConfig, PacketSink, Publication};
+pub use endpoint::{Connectivity, Endpoint, EndpointConfig, PacketSink};
 pub use link::{LinkStatus, LinkTiming, Reception};
+pub use messages::{Content, Publication};
 pub use packet::{MAX_MESSAGE_BYTES, PacketId, feign_loss};
 pub use sender::Priority;
 pub use socket::{Mesh, MeshConfig, MeshError, MeshPeer, PacketFilter, Resolver, Waker};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::{
     MAX_MESSAGE_BYTES,
-    packet::{Ack, Fragment, Header, MAX_ACK_RANGES},
+    packet::{Ack, Fragment, Header, MAX_ACK_RANGES, NumberSet},
     partial_message::PartialMessage,
     range_set::RangeSet,
 };
@@ -31,8 +31,8 @@ pub(crate) enum Arrival {
 /// The packet numbers and messages of one incarnation.
 pub(crate) struct Receiver {
     pub incarnation: u128,
-    numbers: RangeSet,
-    delivered_ids: RangeSet,
+    numbers: NumberSet,
+    delivered_ids: RangeSet<8>,
     partials: BTreeMap<u64, PartialMessage>,
     partial_bytes: usize,
 }

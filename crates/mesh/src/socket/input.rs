@@ -80,7 +80,9 @@ impl<T: Copy + PartialEq> Mesh<T> {
 
     fn drain_readable_sockets(&mut self, deliver: &mut impl FnMut(usize, &[u8])) -> io::Result<()> {
         let started_at_us = self.read_clock_us();
-        let mut ids = self.poller.list_readable_sockets()?;
+        let mut ids =
+            Vec::from_iter(self.get_unthrottled_shared_socket().map(|_| SocketId::Shared));
+        self.poller.append_readable_sockets(&mut ids)?;
         self.trim_backlog(started_at_us, &ids);
         while let Some(index) =
             self.throttled.iter().position(|&(_, time_us)| time_us <= started_at_us)
@@ -129,7 +131,7 @@ impl<T: Copy + PartialEq> Mesh<T> {
                 SocketId::Shared => self.charge_stray(now_us, cost.get_work_bytes()),
             };
             if let Some((resume_at_us, socket)) = resume_at_us.zip(self.find_socket(id)) {
-                self.poller.registry.deregister_socket(socket)?;
+                self.poller.registry.deregister_socket(socket, id)?;
                 self.throttled.push((id, resume_at_us));
                 break;
             }
@@ -214,6 +216,11 @@ impl<T: Copy + PartialEq> Mesh<T> {
             route.sources.isolate_sources(&self.sockets.port, now_us);
         }
         Some(resume_at_us)
+    }
+
+    pub(super) fn get_unthrottled_shared_socket(&self) -> Option<&UdpSocket> {
+        let is_throttled = self.throttled.iter().any(|(id, _)| *id == SocketId::Shared);
+        (!is_throttled).then_some(&self.sockets.port.socket)
     }
 
     pub(super) fn find_socket(&self, id: SocketId) -> Option<&UdpSocket> {

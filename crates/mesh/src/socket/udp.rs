@@ -8,12 +8,14 @@
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 use nix::errno::Errno;
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, getsockopt, recvmsg, sendmsg,
     setsockopt, sockopt,
 };
+use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use super::{
@@ -46,15 +48,14 @@ pub(super) struct ControlBuffer(pub [u8; 128]);
 pub(super) struct UdpPort {
     pub(super) socket: UdpSocket,
     local_address: SocketAddr,
-    registry: Registry,
+    registry: Arc<Registry>,
 }
 
 impl UdpPort {
-    pub(super) fn bind(local_address: SocketAddr, registry: Registry) -> io::Result<Self> {
+    pub(super) fn bind(local_address: SocketAddr, registry: Arc<Registry>) -> io::Result<Self> {
         // The real sockets share their port, so they would not notice another process on it.
         drop(UdpSocket::bind(local_address)?);
         let socket = bind_socket(local_address, local_address.ip().is_unspecified())?;
-        registry.register_socket(&socket, SocketId::Shared)?;
         Ok(Self { socket, local_address, registry })
     }
 
@@ -142,6 +143,8 @@ fn bind_socket(address: SocketAddr, reports_destination: bool) -> io::Result<Udp
         IpAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
         IpAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
     }
+    // A datagram that cannot be fragmented needs no IP identifier, whose counters all processes share.
+    _ = set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO);
     setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
@@ -204,6 +207,8 @@ impl UdpRoute {
         }
         if let Err(Errno::EMSGSIZE | Errno::EINVAL) = result {
             self.max_datagram_bytes = port.query_datagram_bytes(self.destination);
+            // The path may carry less than the least packet, which the kernel must then fragment.
+            _ = set_ip_mtu_discover(self.select_socket(port), Ipv4PathMtuDiscovery::WANT);
         }
         // The route's MTU has shrunk, or its device can't segment.
         if let Err(Errno::EMSGSIZE | Errno::EINVAL | Errno::EIO) = result {
@@ -213,14 +218,17 @@ impl UdpRoute {
         }
     }
 
+    fn select_socket<'a>(&'a self, port: &'a UdpPort) -> &'a UdpSocket {
+        self.sources.configured.dedicated_socket.as_ref().unwrap_or(&port.socket)
+    }
+
     fn send_segments(
         &self,
         port: &UdpPort,
         batch: &[u8],
         datagram_bytes: usize,
     ) -> nix::Result<usize> {
-        let dedicated_socket = self.sources.configured.dedicated_socket.as_ref();
-        let descriptor = dedicated_socket.unwrap_or(&port.socket).as_raw_fd();
+        let descriptor = self.select_socket(port).as_raw_fd();
         let segment_bytes = datagram_bytes as u16;
         let control = (batch.len() > datagram_bytes)
             .then_some(ControlMessage::UdpGsoSegments(&segment_bytes));

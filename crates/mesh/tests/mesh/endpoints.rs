@@ -3,11 +3,11 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use pelham_mesh::{
-    Connectivity, Endpoint, EndpointConfig, LinkTiming, PacketId, PacketSink, Priority,
+    Connectivity, Content, Endpoint, EndpointConfig, LinkTiming, PacketId, PacketSink, Priority,
     Publication, Reception, feign_loss,
 };
+use pelham_types::ValidatorIndex;
 use rand::Rng;
 
 const DELAY_MS: u64 = 15;
@@ -85,14 +85,12 @@ impl Cluster {
     }
 
     fn publish(&mut self, sender: usize, topic: u32, message: &[u8], priority: Priority) {
-        let recipients = (0..self.endpoints.len()).map(|index| (index, Bytes::new())).collect();
-        let prefix = Bytes::copy_from_slice(message);
         let publication = Publication {
             topic,
             repeats_urgent: false,
             is_superseding: topic == 0,
-            prefix,
-            recipients,
+            recipients: ValidatorIndex::iter_first(self.endpoints.len()).collect(),
+            content: Content::new(message.to_vec()),
         };
         self.endpoints[sender].publish_message(publication, priority);
     }

@@ -10,11 +10,11 @@ use std::{
 };
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use bytes::Bytes;
 use pelham_mesh::{
-    EndpointConfig, LinkTiming, MAX_MESSAGE_BYTES, Mesh, MeshConfig, MeshError, MeshPeer, Priority,
-    Publication,
+    Content, EndpointConfig, LinkTiming, MAX_MESSAGE_BYTES, Mesh, MeshConfig, MeshError, MeshPeer,
+    Priority, Publication,
 };
+use pelham_types::ValidatorIndex;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 const FLOOD_DATAGRAM_BYTES: usize = 8000;
@@ -76,9 +76,10 @@ fn start_nodes(peers: &[MeshPeer], node_count: usize) -> Vec<Node> {
 }
 
 fn publish_message(node: &mut Node, recipient: usize, message: &[u8]) {
-    let (prefix, recipients) = (Bytes::copy_from_slice(message), vec![(recipient, Bytes::new())]);
+    let recipients = [ValidatorIndex::from_position(recipient)].into_iter().collect();
+    let content = Content::new(message.to_vec());
     let publication =
-        Publication { topic: 0, repeats_urgent: false, is_superseding: false, prefix, recipients };
+        Publication { topic: 0, repeats_urgent: false, is_superseding: false, recipients, content };
     node.mesh.endpoint.publish_message(publication, Priority::Normal);
 }
 
