@@ -97,6 +97,19 @@ impl Table {
             .add_nested(4 /* hook */, hook)
             .add_string(7 /* type */, "filter");
         self.queue_request(libc::NFT_MSG_NEWCHAIN, attributes);
+        self.add_rules(name, rules);
+    }
+
+    /// Replaces all rules of the chain `name`.
+    pub fn replace_rules(&mut self, name: &str, rules: Vec<Expressions>) {
+        self.queue_request(
+            libc::NFT_MSG_DELRULE,
+            Attributes::default().add_string(2 /* chain */, name),
+        );
+        self.add_rules(name, rules);
+    }
+
+    fn add_rules(&mut self, name: &str, rules: Vec<Expressions>) {
         for expressions in rules {
             let attributes = Attributes::default()
                 .add_string(2 /* chain */, name)
@@ -171,7 +184,7 @@ impl Table {
 
     fn queue_request(&mut self, kind: i32, attributes: Attributes) {
         let flags = match kind {
-            libc::NFT_MSG_DELSETELEM => 0,
+            libc::NFT_MSG_DELSETELEM | libc::NFT_MSG_DELRULE => 0,
             libc::NFT_MSG_NEWRULE => libc::NLM_F_CREATE | libc::NLM_F_APPEND,
             _ => libc::NLM_F_CREATE,
         };

@@ -2,8 +2,9 @@
 //!
 //! A packet passes its sender's rules, then any delay, and then its receiver's rules. So a cut-off
 //! acts at the victim's own end of a link, and spares what the victim sent before it. Drops are
-//! silent: the sender sees no error, and its TCP backs off as on a real network. The rules are
-//! fixed and look addresses up in sets, whose elements change in one transaction.
+//! silent: the sender sees no error, and its TCP backs off as on a real network. The rules look
+//! addresses up in sets, whose elements change in one transaction. Each look-up costs every packet
+//! CPU time, so a set gets its rule with its first element.
 
 #[cfg(test)]
 mod tests;
@@ -89,6 +90,8 @@ pub struct Firewall {
     table: Table,
     topology: Topology,
     filter: Filter,
+    /// The names of the filter's sets that have had an element.
+    used_sets: BTreeSet<&'static str>,
     delay_lines: Vec<DelayLine>,
 }
 
@@ -98,10 +101,17 @@ impl Firewall {
         let context = "cannot install nftables rules, which need CAP_NET_ADMIN and Linux 5.13";
         let table =
             Table::create(format!("pelham-bench-{}", std::process::id())).context(context)?;
-        let mut firewall =
-            Self { table, topology, filter: Filter::default(), delay_lines: Vec::new() };
+        let mut firewall = Self {
+            table,
+            topology,
+            filter: Filter::default(),
+            used_sets: BTreeSet::new(),
+            delay_lines: Vec::new(),
+        };
         firewall.add_sets();
-        firewall.add_validator_chains();
+        for (name, hook, rules) in firewall.build_validator_chains() {
+            firewall.table.add_chain(name, hook, 0, rules);
+        }
         firewall.add_delay_chains()?;
         firewall.table.commit_transaction().context(context)?;
         Ok(firewall)
@@ -110,9 +120,16 @@ impl Firewall {
     /// Replaces the filter atomically.
     pub fn set_filter(&mut self, filter: Filter) -> Result<()> {
         let old_keys = self.topology.list_keys(&self.filter);
+        let used_count = self.used_sets.len();
         for ((set, old), (_, new)) in old_keys.into_iter().zip(self.topology.list_keys(&filter)) {
             self.table.remove_elements(set, old.difference(&new).cloned());
             self.table.add_elements(set, new.difference(&old).cloned());
+            self.used_sets.extend((!new.is_empty()).then_some(set.name));
+        }
+        if self.used_sets.len() > used_count {
+            for (name, _, rules) in self.build_validator_chains() {
+                self.table.replace_rules(name, rules);
+            }
         }
         self.table.commit_transaction().context("cannot update the nftables sets")?;
         self.filter = filter;
@@ -150,7 +167,8 @@ impl Firewall {
         }
     }
 
-    fn add_validator_chains(&mut self) {
+    /// Returns each chain's name, hook and rules.
+    fn build_validator_chains(&self) -> [(&'static str, i32, Vec<Expressions>); 2] {
         let drop = build_verdict(libc::NF_DROP);
         // A drop on output would fail the sender's call, but a queue without a reader does not.
         let (outbound_hook, outbound_drop, outbound_scopes, inbound_scopes) = match self
@@ -167,21 +185,21 @@ impl Firewall {
                 (NF_INET_LOCAL_OUT, silent_drop, vec![match_socket_group(group)], inbound)
             }
         };
-        let outbound_rules = [
-            [OUTBOUND_CUT.match_members(), outbound_drop.clone()].concat(),
-            [OUTBOUND_CUT_LINKS.match_members(), outbound_drop].concat(),
-            SENT.match_members(),
+        let build_rules = |actions: &[(Set, Expressions)], counter: Set, scopes: &[Expressions]| {
+            let used = actions.iter().filter(|(set, _)| self.used_sets.contains(set.name));
+            let rules = used.map(|(set, action)| [&set.match_members()[..], action].concat());
+            restrict_rules(&Vec::from_iter(rules.chain([counter.match_members()])), scopes)
+        };
+        let outbound = [(OUTBOUND_CUT, outbound_drop.clone()), (OUTBOUND_CUT_LINKS, outbound_drop)];
+        let inbound = [
+            (INBOUND_CUT, drop.clone()),
+            (INBOUND_CUT_LINKS, drop.clone()),
+            (LOSSY, [match_random_share(LOSS_PERCENT), drop].concat()),
         ];
-        let inbound_rules = [
-            [INBOUND_CUT.match_members(), drop.clone()].concat(),
-            [INBOUND_CUT_LINKS.match_members(), drop.clone()].concat(),
-            [LOSSY.match_members(), match_random_share(LOSS_PERCENT), drop].concat(),
-            RECEIVED.match_members(),
-        ];
-        let rules = restrict_rules(&outbound_rules, &outbound_scopes);
-        self.table.add_chain("outbound", outbound_hook, 0, rules);
-        let rules = restrict_rules(&inbound_rules, &inbound_scopes);
-        self.table.add_chain("inbound", NF_INET_LOCAL_IN, 0, rules);
+        [
+            ("outbound", outbound_hook, build_rules(&outbound, SENT, &outbound_scopes)),
+            ("inbound", NF_INET_LOCAL_IN, build_rules(&inbound, RECEIVED, &inbound_scopes)),
+        ]
     }
 
     /// Packets wait on arrival, where they no longer count toward the sender's socket buffer.
