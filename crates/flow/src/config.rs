@@ -52,31 +52,26 @@ pub const REPEAT_RUN_LENGTH: usize = 16;
 /// The requests after which a client copies a bundle. A gateway that returns from a cut-off lacks
 /// batches, so a single request is often false.
 pub const HEDGE_REQUEST_COUNT: usize = 2;
-/// A standby gateway earns one copy for this many awaited bundles, so false requests add at most
-/// a third to a client's upload.
-pub const AWAITS_PER_COPY: u64 = 16;
-/// A standby gateway saves up to four copies, which cover the bundles in flight at a failure.
-pub const AWAIT_CREDIT: crate::Rate = crate::Rate { per_second: 0, burst: 4 * AWAITS_PER_COPY };
-/// A client may replace the silent primary of one in this many bundles. So late acknowledgements on
-/// a loaded machine add little load, and a primary that is mostly paused still gets a low rank.
-pub const BUNDLES_PER_SILENCE_COPY: u64 = 16;
-/// A client saves up to two such copies.
-pub const SILENCE_CREDIT: crate::Rate =
-    crate::Rate { per_second: 0, burst: 2 * BUNDLES_PER_SILENCE_COPY };
-/// The resubmissions of refused bundles, besides two for each answered bundle. Without a limit, a
-/// client that all gateways refuse would upload its whole backlog in each round trip.
-pub const RETRY_RATE: crate::Rate = crate::Rate { per_second: 10, burst: 32 };
+/// A standby is ignored while it has asked for more than this share of its recent timely bundles.
+pub const MAX_FALSE_REQUEST_RATE: f64 = 0.2;
+/// The part of its weight by which a timely bundle repays its client's copy debt.
+pub(crate) const COPY_REPAYMENT_SHARE: f64 = 1.0 / 3.0;
+/// The median latencies by which each copy of a timely bundle postpones later copies.
+pub(crate) const NEEDLESS_COPY_STEP: f64 = 0.15;
+/// The other bundles that undo one such step. So at most one in 16 is copied without need.
+pub(crate) const TIMELY_BUNDLES_PER_NEEDLESS_COPY: f64 = 15.0;
+/// A debt postpones copies by its ratio to the free weight, raised to this power, in median
+/// latencies. The last few percent of the budget thus go to the oldest bundles.
+pub(crate) const COPY_DELAY_EXPONENT: i32 = 16;
+/// The age at which any bundle is copied. It is reached only if copies are as late as their originals.
+pub(crate) const MAX_COPY_AGE_MS: f64 = 5000.0;
+/// The time constant with which a client's copy debt decays while it has no unfinished bundle.
+pub(crate) const IDLE_DEBT_MEMORY_MS: f64 = 2000.0;
 
 /// The interval at which the transport reports that a response is arriving over a saturated link.
 pub const EXTENSION_INTERVAL_US: u64 = 50_000;
 /// The time after such a report for which the request is not repeated.
 pub const TIMEOUT_EXTENSION_US: u64 = 5 * EXTENSION_INTERVAL_US;
-
-/// The time constant with which a client's copy debt decays while it has no unfinished bundle.
-pub const IDLE_DEBT_MEMORY_MS: f64 = 2000.0;
-
-/// The age at which a bundle is presumed lost, and is copied whatever its client's debt.
-const LOST_AGE_MS: u64 = 6000;
 
 /// Returns the weight of a client's late and refused bundles at which it takes no more transfers: an
 /// eighth of a second of its load, and at least about 1,200 transfers of 2 KB. A few faulty gateways
@@ -106,17 +101,11 @@ pub fn get_min_requesters(age_ms: u64, median_latency_ms: u64, primary_count: us
     }
 }
 
-/// Returns the weight by which copies may exceed half of a client's timely bundles, for a bundle of
-/// `age_ms`: 15 small bundles, and up to a second of its load. If every gateway is congested, copies
-/// then stop. Most young bundles settle without a copy, so the limit grows until twice the median
-/// latency, which reserves a part of it for the lost ones.
-pub fn get_max_copy_debt(weight_per_second: f64, age_ms: u64, median_latency_ms: u64) -> u64 {
-    if age_ms >= LOST_AGE_MS {
-        return u64::MAX;
-    }
-    let excess_weight = (weight_per_second as u64).saturating_sub(64);
-    let aged_weight = (excess_weight * age_ms / (2 * median_latency_ms).max(1)).min(excess_weight);
-    272 + aged_weight + (8 * excess_weight).min(2048)
+/// Returns the copy debt that postpones no copy: 10 small bundles, a second of the client's load, and
+/// for a small bank enough to try a few failing gateways in turn.
+pub(crate) fn get_free_copy_weight(weight_per_second: f64) -> f64 {
+    let excess_weight = (weight_per_second - 64.0).max(0.0);
+    192.0 + excess_weight + (8.0 * excess_weight).min(2048.0)
 }
 
 /// Returns the time between the bundles of a client with a load of `weight_per_second`. Each bundle

@@ -7,6 +7,7 @@
 
 mod author_limit;
 pub mod config;
+mod copy_budget;
 mod default_limit;
 mod download_window;
 mod fair_share;
@@ -18,6 +19,7 @@ mod stall_window;
 mod token_bucket;
 
 pub use author_limit::AuthorLimit;
+pub use copy_budget::{CopyBudget, CopyVerdict};
 pub use default_limit::{DefaultLimit, compute_bundle_cost};
 pub use download_window::{DownloadWindow, SendMark};
 pub use fair_share::{BundleEffect, DebtorShares};

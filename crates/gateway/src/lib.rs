@@ -44,7 +44,11 @@ use pelham_types::{
     Height, Network, Round, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
-use tokio::{sync::watch, task::JoinSet, time::Instant};
+use tokio::{
+    sync::{Notify, watch},
+    task::JoinSet,
+    time::Instant,
+};
 
 pub use self::{
     metrics::{GatewayMetrics, LatencyHistogram},
@@ -86,8 +90,8 @@ pub struct Gateway {
     signed_height_wait: Mutex<(Height, Instant)>,
     state: Arc<GatewayState<Requester>>,
     submission_budget: Mutex<SharedBudget>,
-    /// Whether the task that resolves overdue `Await` requests is running.
-    is_polling_overdue: Mutex<bool>,
+    /// Wakes the task that checks the standbys.
+    check_signal: Arc<Notify>,
     /// The header for subscribers, from which clients learn the ledger's time.
     subscribed_header: Mutex<Option<HeaderProof>>,
     /// The changed configuration for subscribers, and the time at which it was read.
@@ -160,14 +164,14 @@ impl Gateway {
             certified_height,
             signed_height_wait: Mutex::new((0, started_at)),
             state,
-            is_polling_overdue: Mutex::default(),
+            check_signal: Arc::default(),
             subscribed_header: Mutex::default(),
             metrics: Mutex::default(),
             validator_time: Mutex::default(),
             started_at,
         });
-        let heights = gateway.certified_height.clone();
-        tokio::spawn(outcomes::push_outcomes(Arc::downgrade(&gateway), heights));
+        let (heights, signal) = (gateway.certified_height.clone(), gateway.check_signal.clone());
+        tokio::spawn(outcomes::push_outcomes(Arc::downgrade(&gateway), heights, signal));
         gateway
     }
 
@@ -178,7 +182,9 @@ impl Gateway {
 
     /// Records that the batches `ids` have 2f + 1 READYs.
     pub fn record_proposable_batches(&self, ids: &[BatchId]) {
-        self.state.record_proposable_batches(ids);
+        if self.state.record_proposable_batches(ids) {
+            self.check_signal.notify_one();
+        }
         self.pusher.record_available_batches(ids);
     }
 

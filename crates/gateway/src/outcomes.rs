@@ -11,8 +11,8 @@ use pelham_types::{
     client_protocol::{BlockEntries, HEADER_INTERVAL_MS, Refusal, ServerMessage},
 };
 use tokio::{
-    sync::watch,
-    time::{Instant, interval},
+    sync::{Notify, watch},
+    time::{Instant, sleep},
 };
 
 use crate::{FoundEntries, Gateway, Recipient, Waiter, report_store_error, session::Requester};
@@ -24,26 +24,39 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The receipts that a job has proved are sent after this time, even if more remain.
 const MAX_PROOF_JOB_TIME: Duration = Duration::from_millis(20);
 
-/// Answers the waiters of each newly certified block, until the gateway is dropped.
-pub(crate) async fn push_outcomes(gateway: Weak<Gateway>, mut heights: watch::Receiver<Height>) {
+/// Answers the waiters of each newly certified block and checks the standbys, until the gateway is
+/// dropped. The timer ends only while the network makes no progress.
+pub(crate) async fn push_outcomes(
+    gateway: Weak<Gateway>,
+    mut heights: watch::Receiver<Height>,
+    check_signal: Arc<Notify>,
+) {
     let mut answered_height = *heights.borrow();
-    let mut expiry_timer = interval(EXPIRY_INTERVAL);
+    let (mut timeout, mut next_expiry_at) = (Duration::ZERO, Instant::now());
     loop {
-        let is_expiry_due = tokio::select! {
-            Ok(()) = heights.changed() => false,
-            _ = expiry_timer.tick() => true,
-        };
+        tokio::select! {
+            Ok(()) = heights.changed() => {}
+            () = check_signal.notified() => {}
+            () = sleep(timeout) => {}
+        }
         let Some(gateway) = gateway.upgrade() else { return };
+        let is_expiry_due = Instant::now() >= next_expiry_at;
         if is_expiry_due {
+            next_expiry_at = Instant::now() + EXPIRY_INTERVAL;
             gateway.state.remove_expired(gateway.get_time_ms());
         }
         let certified_height = *heights.borrow_and_update();
-        gateway.refresh_configuration().await;
-        for height in answered_height + 1..=certified_height {
-            gateway.answer_block(height).await;
+        if is_expiry_due || certified_height > answered_height {
+            gateway.refresh_configuration().await;
+            for height in answered_height + 1..=certified_height {
+                gateway.answer_block(height).await;
+            }
+            gateway.refresh_header(certified_height).await;
         }
-        gateway.refresh_header(certified_height).await;
         answered_height = certified_height;
+        gateway.check_standbys();
+        timeout =
+            gateway.state.get_check_interval_ms().map_or(EXPIRY_INTERVAL, Duration::from_millis);
     }
 }
 

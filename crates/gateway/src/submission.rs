@@ -13,11 +13,7 @@ use pelham_types::{
 };
 use tokio::time::sleep;
 
-use crate::{
-    Admission, Gateway, Recipient, Waiter,
-    session::Requester,
-    state::{STANDBY_POLL_INTERVAL_MS, refuse_bundle},
-};
+use crate::{Admission, Gateway, Recipient, Waiter, session::Requester, state::refuse_bundle};
 
 /// The cost of receiving and answering any request, beyond its measured time.
 const REQUEST_COST: Duration = Duration::from_micros(20);
@@ -73,8 +69,7 @@ impl Gateway {
                 Ok(Admission::Queued(_)) => {
                     metrics.accepted_bundle_count += 1;
                     metrics.accepted_transfer_count += transfer_count;
-                    drop(metrics);
-                    return self.start_overdue_polls();
+                    return;
                 }
                 Ok(_) => metrics.repeated_bundle_count += 1,
                 Err(Refusal::Invalid(_)) => metrics.invalid_bundle_count += 1,
@@ -92,29 +87,25 @@ impl Gateway {
         ids: Vec<TransferId>,
     ) {
         self.wait_for_budget(&requester).await;
+        let was_checking = self.state.get_check_interval_ms().is_some();
         let result = self.state.await_bundle(self.get_time_ms(), &requester, digest, ids);
         self.charge_budget(&requester, Duration::ZERO);
         self.finish_request(&requester, result.map(|()| Admission::Waiting));
-        self.start_overdue_polls();
-    }
-
-    fn start_overdue_polls(self: &Arc<Self>) {
-        if !std::mem::replace(&mut *self.is_polling_overdue.lock(), true) {
-            tokio::spawn(Arc::clone(self).poll_overdue());
+        if !was_checking {
+            self.check_signal.notify_one();
         }
     }
 
-    /// Resolves overdue requests until none is waiting.
-    async fn poll_overdue(self: Arc<Self>) {
-        loop {
-            sleep(Duration::from_millis(STANDBY_POLL_INTERVAL_MS)).await;
-            for (digest, waiter) in self.state.poll_overdue(self.get_time_ms()) {
-                tokio::spawn(Arc::clone(&self).resolve_overdue(digest, waiter));
-            }
-            let mut is_polling = self.is_polling_overdue.lock();
-            *is_polling = self.state.has_overdue_checks();
-            if !*is_polling {
-                return;
+    /// Asks for the overdue bundles of standbys. A member beyond its share gets no repeated request.
+    pub(crate) fn check_standbys(self: &Arc<Self>) {
+        let now_ms = self.get_time_ms();
+        for (digest, waiter) in self.state.poll_overdue(now_ms) {
+            if !waiter.is_looked_up {
+                tokio::spawn(Arc::clone(self).resolve_overdue(digest, waiter));
+            } else if self.get_budget_delay(&waiter.recipient).is_none() {
+                self.charge_budget(&waiter.recipient, Duration::ZERO);
+                let result = self.state.resolve_overdue(now_ms, digest, &waiter);
+                self.finish_request(&waiter.recipient, result);
             }
         }
     }
@@ -132,12 +123,16 @@ impl Gateway {
     }
 
     async fn wait_for_budget(&self, requester: &Requester) {
+        if let Some(delay) = self.get_budget_delay(requester) {
+            sleep(delay).await;
+        }
+    }
+
+    fn get_budget_delay(&self, requester: &Requester) -> Option<Duration> {
         let (now_us, member) = (1000 * self.get_time_ms(), requester.get_quota_id().0);
         let delay_ms = self.submission_budget.lock().get_delay_us(now_us, member) / 1000;
         // Each sleep costs a wake-up and a packet, so short delays accumulate.
-        if delay_ms > 10 {
-            sleep(Duration::from_millis(delay_ms)).await;
-        }
+        (delay_ms > 10).then(|| Duration::from_millis(delay_ms))
     }
 
     fn charge_budget(&self, requester: &Requester, cost: Duration) {

@@ -223,9 +223,6 @@ pub enum ServerMessage {
     Received,
     /// Answers `Clock`.
     Clock { time_ms: u64 },
-    /// Tells a subscriber that later batches have overtaken the submitted bundle's batch, or that the
-    /// bundle is overdue in an idle network. The `Submit` stays pending.
-    Overtaken,
 }
 
 impl ServerMessage {

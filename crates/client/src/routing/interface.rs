@@ -28,8 +28,6 @@ pub enum GatewayEvent {
     Skipped { submit_index: u64 },
     /// The standby gateway asks for the bundle.
     BundleRequest(BundleId),
-    /// The primary reports that the bundle is overdue, and that congestion does not explain it.
-    Overtaken(BundleId),
     /// The gateway dropped the request for `bundle`, and wants no other for `retry_after_ms`.
     Refused { bundle: BundleId, retry_after_ms: u64 },
     /// The connection ended.
@@ -91,7 +89,6 @@ impl GatewayEvent {
             }
             ServerMessage::Received => Self::Received,
             ServerMessage::BundleRequest => Self::BundleRequest(bundle),
-            ServerMessage::Overtaken => Self::Overtaken(bundle),
             ServerMessage::Refused(Refusal::Overloaded { retry_after_ms }) => {
                 Self::Refused { bundle, retry_after_ms: retry_after_ms.into() }
             }

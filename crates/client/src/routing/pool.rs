@@ -6,11 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use pelham_flow::{
-    TokenBucket,
-    config::{
-        AWAIT_CREDIT, AWAITS_PER_COPY, STANDBY_COUNT, TIMEOUT_STANDBY_COUNT, get_reordering_ms,
-    },
+use pelham_flow::config::{
+    MAX_FALSE_REQUEST_RATE, STANDBY_COUNT, TIMEOUT_STANDBY_COUNT, get_reordering_ms,
 };
 use pelham_types::{Height, MemberSet, ValidatorIndex, client_protocol::HEARTBEAT_INTERVAL};
 
@@ -35,6 +32,8 @@ const TOLERATED_FAILURE_RATE: f64 = 0.45;
 const INITIAL_FAILURE_RATE: f64 = 0.36;
 /// The time constant with which failures are forgotten.
 const FAILURE_MEMORY_MS: f64 = 120_000.0;
+/// The same for a standby's false requests, while the client is idle and so learns nothing new.
+const FALSE_REQUEST_MEMORY_MS: f64 = 5000.0;
 
 #[derive(Clone, Copy)]
 enum Connection {
@@ -54,15 +53,14 @@ enum Connection {
 #[derive(Clone)]
 struct Gateway {
     connection: Connection,
-    /// The highest height that it has reported, and the time at which it first did.
-    highest_height: (Height, u64),
     /// A moving average over the bundles that it was sent.
     failure_rate: f64,
     /// The time of each `Submit` that it has not acknowledged, by its index on the connection.
     upload_times_ms: BTreeMap<u64, u64>,
     /// The number of `Submit` requests on the current connection.
     submit_count: u64,
-    copy_credit: TokenBucket,
+    /// A moving average over the bundles that it awaited: whether it asked for a timely one.
+    false_request_rate: f64,
     /// The refusals since the last delivery, counting one for each pause.
     refusal_count: u32,
     paused_until_ms: u64,
@@ -76,6 +74,8 @@ pub(super) struct GatewayPool {
     gateways: Vec<Gateway>,
     /// The gateways that send heartbeats, are ready, and are not behind `verified_height`, best first.
     responsive: Vec<ValidatorIndex>,
+    /// The gateways that hold a bundle which standbys have asked for.
+    overtaken: MemberSet,
     spread: usize,
     request_count: u64,
     now_ms: u64,
@@ -88,11 +88,10 @@ impl GatewayPool {
     pub fn new(config: RouterConfig) -> Self {
         let gateway = Gateway {
             connection: Connection::Closed { retry_at_ms: 0 },
-            highest_height: (0, 0),
             failure_rate: INITIAL_FAILURE_RATE,
             upload_times_ms: BTreeMap::new(),
             submit_count: 0,
-            copy_credit: TokenBucket::new(AWAIT_CREDIT),
+            false_request_rate: 0.0,
             refusal_count: 0,
             paused_until_ms: 0,
             submit_sequence: 0,
@@ -103,6 +102,7 @@ impl GatewayPool {
             median_ack_delay_ms: get_reordering_ms(config.timing),
             config,
             responsive: Vec::new(),
+            overtaken: MemberSet::default(),
             spread: 1,
             request_count: 0,
             now_ms: 0,
@@ -127,16 +127,7 @@ impl GatewayPool {
     pub fn handle_heartbeat(&mut self, now_ms: u64, index: ValidatorIndex, height: Height) -> bool {
         let connection = Connection::Open { heard_at_ms: now_ms, height };
         let previous = std::mem::replace(&mut self.get_gateway_mut(index).connection, connection);
-        if height > self.get_gateway(index).highest_height.0 {
-            self.get_gateway_mut(index).highest_height = (height, now_ms);
-        }
         matches!(previous, Connection::Connecting { .. })
-    }
-
-    /// Returns whether the gateway is below `height`, and has not advanced since `since_ms`.
-    pub fn is_stalled(&self, index: ValidatorIndex, height: Height, since_ms: u64) -> bool {
-        let (highest_height, reported_at_ms) = self.get_gateway(index).highest_height;
-        highest_height < height && reported_at_ms <= since_ms
     }
 
     pub fn handle_ack(&mut self, now_ms: u64, index: ValidatorIndex) {
@@ -204,20 +195,21 @@ impl GatewayPool {
         self.get_gateway(index).failure_rate < INITIAL_FAILURE_RATE
     }
 
-    pub fn has_copy_credit(&self, index: ValidatorIndex) -> bool {
-        self.get_gateway(index).copy_credit.count_tokens(1000 * self.now_ms) >= AWAITS_PER_COPY
+    /// Returns whether the standby's requests count as evidence of a loss.
+    pub fn is_credible(&self, index: ValidatorIndex) -> bool {
+        self.get_gateway(index).false_request_rate <= MAX_FALSE_REQUEST_RATE
     }
 
-    pub fn charge_copy(&mut self, index: ValidatorIndex) {
-        self.gateways[usize::from(index)]
-            .copy_credit
-            .charge_tokens(1000 * self.now_ms, AWAITS_PER_COPY);
+    /// Records whether the standby of a completed bundle has asked for it without need.
+    pub fn record_request_verdict(&mut self, index: ValidatorIndex, is_false: bool) {
+        let rate = &mut self.get_gateway_mut(index).false_request_rate;
+        *rate += (f64::from(u8::from(is_false)) - *rate) / 8.0;
     }
 
-    pub fn refund_copy(&mut self, index: ValidatorIndex) {
-        self.gateways[usize::from(index)]
-            .copy_credit
-            .add_tokens(1000 * self.now_ms, AWAITS_PER_COPY);
+    /// Records that the client has had no unfinished bundle for `idle_ms`.
+    pub fn record_idle_time(&mut self, idle_ms: u64) {
+        let decay = (-(idle_ms as f64) / FALSE_REQUEST_MEMORY_MS).exp();
+        self.gateways.iter_mut().for_each(|gateway| gateway.false_request_rate *= decay);
     }
 
     pub fn record_submission(&mut self, index: ValidatorIndex) {
@@ -230,9 +222,7 @@ impl GatewayPool {
 
     pub fn record_await(&mut self, index: ValidatorIndex) {
         self.request_count += 1;
-        let gateway = &mut self.gateways[usize::from(index)];
-        gateway.await_sequence = self.request_count;
-        gateway.copy_credit.add_tokens(1000 * self.now_ms, 1);
+        self.get_gateway_mut(index).await_sequence = self.request_count;
     }
 
     fn update_ranking(&mut self, overtaken: MemberSet) {
@@ -252,7 +242,7 @@ impl GatewayPool {
             let is_late = overtaken.contains(index) || self.is_ack_overdue(index, self.now_ms);
             (is_shared(index), (100.0 * get_rate(index)) as u8, is_late)
         });
-        self.responsive = responsive;
+        (self.responsive, self.overtaken) = (responsive, overtaken);
     }
 
     /// Connects to gateways until enough are usable or about to be. Closes the connections that are
@@ -276,18 +266,20 @@ impl GatewayPool {
             timeout_count = timeout_count.max(route.timeout_count);
         }
         self.update_ranking(overtaken);
-        // Each failing primary needs a substitute, and each timeout new standbys.
-        let is_failing =
-            |x: &&ValidatorIndex| self.get_gateway(**x).failure_rate > TOLERATED_FAILURE_RATE;
+        // Each failing or refusing primary needs a substitute, and each timeout new standbys.
+        let is_failing = |&&index: &&ValidatorIndex| {
+            let gateway = self.get_gateway(index);
+            gateway.failure_rate > TOLERATED_FAILURE_RATE || now_ms < gateway.paused_until_ms
+        };
         let failing_count =
             self.responsive.iter().filter(is_failing).count().min(spread + STANDBY_COUNT);
         let standby_count = STANDBY_COUNT + 1 + TIMEOUT_STANDBY_COUNT * timeout_count as usize;
         let target_count = self.min_gateway_count.max(spread + failing_count + standby_count);
         let connect_ms = MAX_GAP_MS / 2 + 4 * self.config.timing.round_trip_ms;
-        let usable: MemberSet = self.iter_usable().collect();
+        let responsive: MemberSet = self.responsive.iter().copied().collect();
         let is_candidate = |&index: &ValidatorIndex| match self.get_gateway(index).connection {
             Connection::Connecting { since_ms } => now_ms <= since_ms + connect_ms,
-            _ => usable.contains(index),
+            _ => responsive.contains(index),
         };
         let mut candidates: MemberSet =
             self.config.gateway_order.iter().copied().filter(is_candidate).collect();
@@ -319,13 +311,16 @@ impl GatewayPool {
     /// Returns the responsive ones of `gateways`, best first.
     pub fn rank_gateways(&self, gateways: MemberSet) -> Vec<ValidatorIndex> {
         let mut ranking = Vec::from_iter(gateways.iter().filter(|x| self.responsive.contains(x)));
-        ranking.sort_by_key(|&index| (100.0 * self.get_gateway(index).failure_rate) as u8);
+        ranking.sort_by_key(|&index| {
+            let failure_percent = (100.0 * self.get_gateway(index).failure_rate) as u8;
+            (!self.is_credible(index), self.overtaken.contains(index), failure_percent)
+        });
         ranking
     }
 
     /// Returns the least recently used of the best `spread` usable gateways that have the fewest
     /// unfinished uploads. Outside the best half of all gateways, failing ones are left out, because
-    /// copies of their bundles would use up the debt.
+    /// copies of their bundles would use up the budget.
     pub fn select_primary(&self) -> Option<ValidatorIndex> {
         let is_needed = |&(rank, index): &(usize, ValidatorIndex)| {
             2 * rank < self.gateways.len()
@@ -344,9 +339,13 @@ impl GatewayPool {
         others.min_by_key(|&index| self.get_gateway(index).await_sequence)
     }
 
+    /// A gateway that has refused a bundle gets one at a time after its pause, until it delivers one.
+    /// So a client that all gateways refuse does not upload its backlog again and again.
     fn iter_usable(&self) -> impl Iterator<Item = ValidatorIndex> {
-        let is_usable =
-            |&index: &ValidatorIndex| self.now_ms >= self.get_gateway(index).paused_until_ms;
-        self.responsive.iter().copied().filter(is_usable)
+        self.responsive.iter().copied().filter(|&index| {
+            let gateway = self.get_gateway(index);
+            self.now_ms >= gateway.paused_until_ms
+                && (gateway.refusal_count == 0 || gateway.upload_times_ms.is_empty())
+        })
     }
 }

@@ -22,12 +22,16 @@ pub(super) struct Route {
     /// The standbys that have asked for the bundle since the last hedge, and their requests.
     pub requesters: MemberSet,
     pub request_count: usize,
+    /// The standbys that have ever asked for it.
+    pub all_requesters: MemberSet,
     /// The primaries that held the bundle when standbys asked for it.
     pub overtaken: MemberSet,
-    /// The primaries that have themselves reported their batch as overtaken.
-    pub confirmed_losses: MemberSet,
     /// The standbys that have got the bundle on request.
     pub copy_holders: MemberSet,
+    /// The copies that were sent while another gateway had the bundle.
+    pub copy_count: usize,
+    /// The time of the first copy on request.
+    pub first_hedge_at_ms: Option<u64>,
     /// The client's load before the bundle's creation. The current one falls when the load stops.
     pub weight_per_second: f64,
     /// The time by which the other standbys should have stored the last copy.

@@ -154,10 +154,7 @@ impl Driver {
         message: ServerMessage,
     ) -> bool {
         let (now_ms, event) = (self.get_time_ms(), GatewayEvent::from_message(id, &message));
-        if matches!(
-            message,
-            ServerMessage::BundleRequest | ServerMessage::Overtaken | ServerMessage::Refused(_)
-        ) {
+        if matches!(message, ServerMessage::BundleRequest | ServerMessage::Refused(_)) {
             self.log_event(id, gateway, &message);
         }
         match (message, self.bundles.get_mut(&id)) {

@@ -45,8 +45,6 @@ const MAX_CHARGED_AGE_ROUNDS: Round = 8;
 const MAX_AWAITED_IDS: usize = 128 * 1024;
 /// The least number of ids that a waiter is charged for.
 const MIN_CHARGED_IDS: usize = 16;
-/// The longest time between two calls of [`GatewayState::poll_overdue`].
-pub(crate) const STANDBY_POLL_INTERVAL_MS: u64 = 10;
 /// The delay that a member who awaits too many ids is asked to observe.
 const RETRY_AFTER_MS: u32 = 250;
 
@@ -207,7 +205,7 @@ impl<R: Recipient> GatewayState<R> {
     }
 
     /// Queues `bundle`, whose digest is `digest`, unless that is unnecessary. A bundle with a
-    /// certified id is answered without the cost of `verify_bundle`.
+    /// certified id or a pending copy is answered without the cost of `verify_bundle`.
     pub fn admit_bundle(
         &self,
         now_ms: u64,
@@ -232,8 +230,14 @@ impl<R: Recipient> GatewayState<R> {
                 self.debtors.lock().charge_credit(quota_id, -f64::from(weight));
                 return Ok(self.take_executed(digest, recipient, found));
             }
+            // Another copy can also arrive during the verification, which is the costly step.
+            let is_needless =
+                || self.waiters.lock().has_pending_copy(now_ms, &digest, checked_height);
+            if is_needless() {
+                return Ok(Admission::Waiting);
+            }
             let encoded = verify_bundle(bundle)?;
-            if self.waiters.lock().has_pending_copy(now_ms, &digest, checked_height) {
+            if is_needless() {
                 return Ok(Admission::Waiting);
             }
             let relative_usage = self.get_relative_usage(quota_id);
@@ -265,16 +269,16 @@ impl<R: Recipient> GatewayState<R> {
         Ok(())
     }
 
-    pub(crate) fn has_overdue_checks(&self) -> bool {
-        self.waiters.lock().has_checks()
+    /// Returns the longest time until the next [`Self::poll_overdue`], if any standby waits. That is
+    /// also due after each block, and whenever [`Self::record_proposable_batches`] returns true.
+    pub fn get_check_interval_ms(&self) -> Option<u64> {
+        self.waiters.lock().has_checks().then_some(2 * u64::from(self.round_ms))
     }
 
     /// Returns the `Await` requests whose bundles are overdue. [`Self::resolve_overdue`] follows.
-    /// Also sends `Overtaken` for the `Submit` requests that are overdue in an idle network.
     pub fn poll_overdue(&self, now_ms: u64) -> Vec<(Digest, Waiter<R>)> {
-        let (height, mut waiters) = (self.store.get_certified_height(), self.waiters.lock());
-        waiters.report_idle_losses(now_ms, self.own_index, height);
-        waiters.poll_overdue(now_ms, height)
+        let height = self.store.get_certified_height();
+        self.waiters.lock().poll_overdue(now_ms, height)
     }
 
     /// Asks the client for an overdue bundle, unless its ids have outcomes or it would be refused.
@@ -284,10 +288,13 @@ impl<R: Recipient> GatewayState<R> {
         digest: Digest,
         waiter: &Waiter<R>,
     ) -> Result<Admission<R>, Refusal> {
-        let Waiter { recipient, ids, .. } = waiter;
-        let found = self.find_entries(recipient.get_member(), ids)?;
-        if !found.is_empty() {
-            return Ok(self.take_executed(digest, recipient, found));
+        let Waiter { recipient, ids, is_looked_up, .. } = waiter;
+        // The `Submit` that follows a request finds the ids that another bundle has used since.
+        if !is_looked_up {
+            let found = self.find_entries(recipient.get_member(), ids)?;
+            if !found.is_empty() {
+                return Ok(self.take_executed(digest, recipient, found));
+            }
         }
         if self.check_capacity(now_ms, recipient.get_member(), recipient.get_quota_id()).is_ok() {
             recipient.send_message(&ServerMessage::BundleRequest);
@@ -331,19 +338,21 @@ impl<R: Recipient> GatewayState<R> {
         }
         let available = waiters.progress.record_stored(now_ms, batch.id, &batch.bundle_digests);
         waiters.withdraw_copies(&available);
-        if batch.id.name.author == self.own_index {
-            waiters.record_own_batch(batch.id, &batch.bundle_digests);
-        }
     }
 
-    /// Records that the batches `ids` have 2f + 1 READYs.
-    pub fn record_proposable_batches(&self, ids: &[BatchId]) {
+    /// Records that the batches `ids` have 2f + 1 READYs. Returns whether that completes a later
+    /// round, which may have overtaken the bundles of standbys.
+    pub fn record_proposable_batches(&self, ids: &[BatchId]) -> bool {
+        if ids.is_empty() {
+            return false;
+        }
+        let mut waiters = self.waiters.lock();
+        let previous_round = waiters.progress.get_available_round();
         for &id in ids {
-            let mut waiters = self.waiters.lock();
             let available = waiters.progress.record_proposable(id);
             waiters.withdraw_copies(&available);
-            waiters.report_overtaken_batches();
         }
+        waiters.has_checks() && waiters.progress.get_available_round() > previous_round
     }
 
     /// Forgets the known batches. A handover voids those that no block includes.
@@ -372,7 +381,14 @@ impl<R: Recipient> GatewayState<R> {
         .try_acquire_many_owned(ids.len().max(MIN_CHARGED_IDS) as u32)
         .map_err(|_| Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS })?;
         let (recipient, permit) = (recipient.clone(), Arc::new(permit));
-        Ok(Waiter { recipient, ids, is_standby: false, registered_at_ms: now_ms, permit })
+        Ok(Waiter {
+            recipient,
+            ids,
+            is_looked_up: false,
+            is_standby: false,
+            registered_at_ms: now_ms,
+            permit,
+        })
     }
 
     /// A new block may have answered the waiter meanwhile.

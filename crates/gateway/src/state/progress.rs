@@ -46,8 +46,7 @@ struct RoundBatches {
     first_digests: BTreeMap<ValidatorIndex, Digest>,
     /// The authors of two stored batches, of which a block includes only one.
     equivocators: MemberSet,
-    /// The authors of stored batches with bundles. No other batch counts as progress.
-    active_authors: MemberSet,
+    /// The stored batches with bundles. No other batch counts as progress.
     stored_count: usize,
     available_count: usize,
 }
@@ -108,7 +107,7 @@ impl ProgressTracker {
     }
 
     /// Returns the time after which a bundle is overdue in an idle network.
-    pub fn get_idle_timeout_ms(&self) -> u64 {
+    fn get_idle_timeout_ms(&self) -> u64 {
         5 * self.reordering_ms
     }
 
@@ -117,17 +116,9 @@ impl ProgressTracker {
         self.available_round >= round + (self.stored_round - self.available_round).max(1)
     }
 
-    /// Returns whether the stored batch `id` is overtaken, or `None` once it is available or expired.
-    pub fn is_batch_overtaken(&self, id: BatchId) -> Option<bool> {
-        self.rounds.get(&id.name.round)?.partial.get(&id).map(|_| self.is_overtaken(id.name.round))
-    }
-
-    /// Returns whether no author but `author` has a batch above the certified `height`.
-    pub fn is_idle_except(&self, author: ValidatorIndex, height: Height) -> bool {
-        self.rounds
-            .range(height + 1..)
-            .flat_map(|(_, x)| x.active_authors.iter())
-            .all(|x| x == author)
+    /// Returns the last round in which most stored batches are available.
+    pub fn get_available_round(&self) -> Round {
+        self.available_round
     }
 
     /// Records a bundle in a stored batch of `round`, and returns whether it is the first copy. A
@@ -153,7 +144,6 @@ impl ProgressTracker {
         if digests.is_empty() {
             return Vec::new();
         }
-        batches.active_authors.insert(id.name.author);
         batches.stored_count += 1;
         if 2 * batches.stored_count >= previous_count && round > self.stored_round {
             self.stored_round = round;
@@ -306,7 +296,6 @@ mod tests {
         for author in ValidatorIndex::iter_first(4) {
             tracker.record_stored(0, build_id(13, author), &[]);
         }
-        assert!(tracker.is_idle_except(ValidatorIndex(0), 12));
         assert!(tracker.is_overdue(&BUNDLE, 0, tracker.get_idle_timeout_ms(), 12));
     }
 

@@ -1,18 +1,15 @@
 //! The requests that wait for a bundle, by the bundle's digest.
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeSet, HashMap},
     sync::Arc,
 };
 
 use pelham_flow::config::get_reordering_ms;
-use pelham_types::{
-    AccountId, BatchId, Digest, Height, Timing, TransferId, ValidatorIndex,
-    client_protocol::ServerMessage,
-};
+use pelham_types::{AccountId, Digest, Height, Timing, TransferId};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Recipient, STANDBY_POLL_INTERVAL_MS, progress::ProgressTracker};
+use super::{Recipient, progress::ProgressTracker};
 use crate::BundleSink;
 
 /// The time after which a request is forgotten. Clients repeat theirs sooner.
@@ -28,10 +25,6 @@ pub(crate) struct Waiters<R> {
     /// The least time between two requests for one bundle.
     request_interval_ms: u64,
     pub progress: ProgressTracker,
-    /// The own batches that are neither available nor overtaken, with their bundles.
-    own_batches: Vec<(BatchId, Vec<Digest>)>,
-    /// The queued bundles, each with the time of its next check in [`Self::report_idle_losses`].
-    loss_checks: VecDeque<(u64, Digest)>,
 }
 
 pub(crate) struct AwaitedBundle<R> {
@@ -59,6 +52,8 @@ pub struct Waiter<R> {
     pub recipient: R,
     /// The ids whose outcomes it awaits.
     pub ids: Arc<[TransferId]>,
+    /// Whether [`super::GatewayState::resolve_overdue`] has looked its ids up, and so will not block.
+    pub is_looked_up: bool,
     pub(super) is_standby: bool,
     pub(super) registered_at_ms: u64,
     /// The waiter's part of its member's awaited ids.
@@ -67,10 +62,10 @@ pub struct Waiter<R> {
 
 impl<R: Recipient> Waiters<R> {
     pub fn new(sink: Arc<dyn BundleSink>, timing: Timing) -> Self {
-        let (bundles, checks, own_batches, loss_checks) = Default::default();
+        let (bundles, checks) = Default::default();
         let progress = ProgressTracker::new(timing);
-        let request_interval_ms = 2 * get_reordering_ms(timing);
-        Self { sink, bundles, checks, request_interval_ms, progress, own_batches, loss_checks }
+        let request_interval_ms = get_reordering_ms(timing);
+        Self { sink, bundles, checks, request_interval_ms, progress }
     }
 
     pub fn get_bundle_count(&self) -> usize {
@@ -89,7 +84,7 @@ impl<R: Recipient> Waiters<R> {
     }
 
     pub fn has_checks(&self) -> bool {
-        !self.checks.is_empty() || !self.loss_checks.is_empty()
+        !self.checks.is_empty()
     }
 
     /// Returns the standby waiters whose bundles are overdue at the certified `height`, except those
@@ -100,18 +95,19 @@ impl<R: Recipient> Waiters<R> {
             self.checks.pop_first();
             let bundle = self.bundles.get_mut(&digest);
             let Some(bundle) = bundle.filter(|x| x.check_at_ms == Some(due_ms)) else { continue };
-            let check_waiter = |waiter: &Waiter<R>| {
+            let check_waiter = |waiter: &mut Waiter<R>| {
                 let age_ms = now_ms.saturating_sub(waiter.registered_at_ms);
                 if !self.progress.is_overdue(&digest, waiter.registered_at_ms, now_ms, height) {
-                    return now_ms + STANDBY_POLL_INTERVAL_MS.max(age_ms / 16);
+                    return now_ms + 1 + age_ms / 16;
                 }
                 if Arc::strong_count(&waiter.permit) == 1 {
                     overdue.push((digest, waiter.clone()));
+                    waiter.is_looked_up = true;
                 }
                 now_ms + self.request_interval_ms.max(age_ms / 4)
             };
             bundle.check_at_ms =
-                bundle.waiters.iter().filter(|x| x.is_standby).map(check_waiter).min();
+                bundle.waiters.iter_mut().filter(|x| x.is_standby).map(check_waiter).min();
             self.checks.extend(bundle.check_at_ms.map(|time_ms| (time_ms, digest)));
         }
         overdue
@@ -151,51 +147,12 @@ impl<R: Recipient> Waiters<R> {
     pub fn record_queuing(&mut self, digest: &Digest, copy: QueuedCopy) {
         if let Some(bundle) = self.bundles.get_mut(digest) {
             bundle.queued = Some(copy);
-            self.schedule_loss_check(copy.queued_at_ms, *digest);
         }
     }
 
     pub fn record_first_seal(&mut self, digest: &Digest) {
         let copy = self.bundles.get_mut(digest).and_then(|bundle| bundle.queued.as_mut());
         copy.into_iter().for_each(|copy| copy.is_sealed_first = true);
-    }
-
-    pub fn record_own_batch(&mut self, id: BatchId, digests: &[Digest]) {
-        self.own_batches.push((id, digests.to_vec()));
-    }
-
-    /// Tells the submitters of the bundles in each own batch, once, that it has been overtaken. Only
-    /// its author can tell such a batch from a long queue, which a copy would lengthen.
-    pub fn report_overtaken_batches(&mut self) {
-        self.own_batches.retain(|(id, digests)| {
-            let Some(is_overtaken) = self.progress.is_batch_overtaken(*id) else { return false };
-            if is_overtaken {
-                digests
-                    .iter()
-                    .filter_map(|x| self.bundles.get(x))
-                    .for_each(AwaitedBundle::report_loss);
-            }
-            !is_overtaken
-        });
-    }
-
-    /// Does the same for the queued bundles that are overdue while no other author has a batch that
-    /// could overtake them.
-    pub fn report_idle_losses(&mut self, now_ms: u64, own_index: ValidatorIndex, height: Height) {
-        while let Some((_, digest)) = self.loss_checks.pop_front_if(|check| check.0 <= now_ms) {
-            let bundle = self.bundles.get(&digest).filter(|bundle| !bundle.waiters.is_empty());
-            match bundle.filter(|_| !self.progress.is_includable(&digest, height)) {
-                Some(bundle) if self.progress.is_idle_except(own_index, height) => {
-                    bundle.report_loss()
-                }
-                Some(_) => self.schedule_loss_check(now_ms, digest),
-                None => {}
-            }
-        }
-    }
-
-    fn schedule_loss_check(&mut self, now_ms: u64, digest: Digest) {
-        self.loss_checks.push_back((now_ms + self.progress.get_idle_timeout_ms(), digest));
     }
 
     /// Withdraws this gateway's copies of the bundles `digests`, which are available. A copy that is
@@ -219,12 +176,6 @@ impl<R: Recipient> Waiters<R> {
 }
 
 impl<R: Recipient> AwaitedBundle<R> {
-    fn report_loss(&self) {
-        for waiter in self.waiters.iter().filter(|x| !x.is_standby && x.recipient.is_subscribed()) {
-            waiter.recipient.send_message(&ServerMessage::Overtaken);
-        }
-    }
-
     fn is_queued(&self, now_ms: u64) -> bool {
         self.queued.is_some_and(|copy| now_ms < copy.queued_at_ms + REQUEUE_DELAY_MS)
     }

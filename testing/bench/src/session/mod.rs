@@ -506,10 +506,9 @@ fn build_runtime(scenario: &Scenario, deployment: &Deployment) -> Result<Runtime
     let thread_count = scenario.tuning.client_threads.map_or(default_count, usize::from);
     // A Byzantine validator that generates junk would starve its bank's client, which stays honest.
     let is_byzantine = deployment.local.intersect(&deployment.honest).is_empty();
-    let set_priority = move || match (is_byzantine, has_own_machine) {
-        (true, _) => crate::system::raise_thread_priority(),
-        (false, true) => crate::system::set_thread_niceness(CLIENT_NICENESS),
-        (false, false) => {}
+    let set_priority = move || match is_byzantine {
+        true => crate::system::raise_thread_priority(),
+        false => crate::system::set_thread_niceness(CLIENT_NICENESS),
     };
     Ok(Builder::new_multi_thread()
         .on_thread_start(set_priority)

@@ -368,7 +368,7 @@ fn exhausted_budget_on_a_slow_network_does_not_delay_bundles_until_their_batches
         ..build_slow_attack(seed, 50)
     };
     let p99_ms = merge_reports(&run_seeds(48, build)).0.get_percentile_ms(99);
-    // The rounds and queues alone take over 2 s. At 6 s every bundle is copied, whatever the debt.
+    // The rounds and queues alone take over 2 s.
     assert!(p99_ms < 5500, "p99 is {p99_ms} ms");
 }
 
@@ -513,105 +513,32 @@ fn false_requests_during_a_burst_leave_no_debt_that_delays_a_later_lost_bundle()
     assert_eq!(request_copies(&mut router, start_ms + 5400, 44..45), [44].into());
 }
 
-/// Reports a height that rises every 100 ms during `times_ms`, except that `stalled` stays at its own.
-fn advance_heights(
-    router: &mut Router,
-    times_ms: Range<u64>,
-    stalled: Option<(ValidatorIndex, u64)>,
-) {
-    for now_ms in times_ms.step_by(20) {
-        for gateway in ValidatorIndex::iter_first(7) {
-            let stalled_height = stalled.filter(|x| x.0 == gateway).map(|x| x.1);
-            let certified_height = stalled_height.unwrap_or(now_ms / 100);
-            let heartbeat = GatewayEvent::Heartbeat { certified_height, is_ready: true };
-            router.handle_event(now_ms, gateway, GatewayEvent::Received);
-            router.handle_event(now_ms, gateway, heartbeat);
-        }
-        router.poll_actions(now_ms);
-    }
-}
-
-/// What the primary of a lost bundle does.
-#[derive(PartialEq)]
-enum Loss {
-    /// Certifies nothing.
-    Stalled,
-    /// Reports its batch as overtaken.
-    Reported,
-    /// Neither.
-    Silent,
-}
-
-/// Loses 30 large bundles, `pause_ms` apart, and asserts that each is copied at its first request.
-fn check_lost_bundles(pause_ms: u64, get_loss: impl Fn(u64) -> Loss) {
+/// Loses 30 large bundles, `pause_ms` apart, at gateways that stay current, and asserts that each is
+/// copied at its first request.
+fn check_lost_bundles(pause_ms: u64) {
     let (mut router, mut now_ms) = create_warm_router(30);
-    let find_submission = |actions: Vec<Action>| {
-        actions.into_iter().find_map(|action| match action {
-            Action::Submit { gateway, .. } => Some(gateway),
-            _ => None,
-        })
-    };
     for bundle in 40..70 {
-        advance_heights(&mut router, now_ms..now_ms + pause_ms, None);
+        poll_router(&mut router, now_ms..now_ms + pause_ms);
         now_ms += pause_ms;
         router.handle_bundle(now_ms, bundle, 430);
-        let primary = find_submission(router.poll_actions(now_ms)).unwrap();
-        let loss = get_loss(bundle - 40);
-        let stalled = (loss == Loss::Stalled).then_some((primary, now_ms / 100));
-        advance_heights(&mut router, now_ms..now_ms + 700, stalled);
+        poll_router(&mut router, now_ms..now_ms + 700);
         now_ms += 700;
-        if loss == Loss::Reported {
-            router.handle_event(now_ms, primary, GatewayEvent::Overtaken(bundle));
-        }
-        for gateway in ValidatorIndex::iter_first(7) {
-            router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(bundle));
-        }
-        assert!(
-            find_submission(router.poll_actions(now_ms)).is_some(),
-            "bundle {bundle} was not copied"
-        );
-        advance_heights(&mut router, now_ms..now_ms + 200, stalled);
+        let copied = request_copies(&mut router, now_ms, bundle..bundle + 1);
+        assert_eq!(copied, [bundle].into(), "bundle {bundle} was not copied");
+        poll_router(&mut router, now_ms..now_ms + 200);
         now_ms += 200;
-        router.handle_outcomes(bundle, now_ms / 100);
         router.handle_completion(now_ms, bundle);
     }
 }
 
 #[test]
-fn copies_of_bundles_whose_gateways_were_cut_off_leave_no_debt() {
-    check_lost_bundles(20, |_| Loss::Stalled);
-}
-
-/// A gateway whose outgoing packets are dropped loses bundles, but still follows the ledger.
-#[test]
-fn copies_of_bundles_whose_gateways_report_the_loss_leave_no_debt() {
-    check_lost_bundles(20, |index| if index < 29 { Loss::Reported } else { Loss::Silent });
+fn busy_client_copies_every_bundle_that_its_gateways_lose() {
+    check_lost_bundles(20);
 }
 
 #[test]
-#[should_panic(expected = "was not copied")]
-fn known_issue_busy_client_exhausts_its_debt_if_byzantine_gateways_hide_their_losses() {
-    check_lost_bundles(20, |_| Loss::Silent);
-}
-
-#[test]
-fn reported_loss_is_copied_whatever_the_debt() {
-    let (mut router, start_ms) = create_warm_router(30);
-    (40..44).for_each(|bundle| router.handle_bundle(start_ms, bundle, 528));
-    poll_router(&mut router, start_ms..start_ms + 300);
-    request_copies(&mut router, start_ms + 300, 40..44);
-    poll_router(&mut router, start_ms + 300..start_ms + 5000);
-    (44..46).for_each(|bundle| router.handle_bundle(start_ms + 5000, bundle, 18));
-    poll_router(&mut router, start_ms + 5000..start_ms + 5400);
-    for gateway in ValidatorIndex::iter_first(7) {
-        router.handle_event(start_ms + 5400, gateway, GatewayEvent::Overtaken(45));
-    }
-    assert_eq!(request_copies(&mut router, start_ms + 5400, 44..46), [45].into());
-}
-
-#[test]
-fn debt_from_dropped_bursts_decays_between_them() {
-    check_lost_bundles(4000, |_| Loss::Silent);
+fn idle_client_copies_every_bundle_that_its_gateways_lose() {
+    check_lost_bundles(4000);
 }
 
 #[test]

@@ -44,6 +44,8 @@ pub(super) struct Gateway {
     store: Arc<Store>,
     sink: Arc<QueueSink>,
     answered_height: Height,
+    /// The time of the last check of the standbys.
+    checked_at_ms: u64,
 }
 
 impl Recipient for Requester {
@@ -115,6 +117,7 @@ impl Gateway {
             state: GatewayState::new(network, index, store.clone(), sink.clone()),
             proposable_batches: Vec::new(),
             stored_batches,
+            checked_at_ms: 0,
             answered_height: store.get_certified_height(),
             store,
             sink,
@@ -126,7 +129,9 @@ impl Gateway {
         self.sink.is_ready.store(phase == Phase::Ready, Ordering::Relaxed);
         let batches = std::mem::take(&mut *self.stored_batches.lock());
         batches.iter().for_each(|batch| self.state.record_stored_batch(now_ms, batch));
-        self.state.record_proposable_batches(&std::mem::take(&mut self.proposable_batches));
+        let has_progress =
+            self.state.record_proposable_batches(&std::mem::take(&mut self.proposable_batches))
+                || self.answered_height < self.store.get_certified_height();
         while self.answered_height < self.store.get_certified_height() {
             self.answered_height += 1;
             let block = self.store.get_cached_block(self.answered_height);
@@ -138,11 +143,13 @@ impl Gateway {
                 }
             }
         }
-        for (digest, waiter) in self.state.poll_overdue(now_ms) {
-            self.finish_request(
-                &waiter.recipient,
-                self.state.resolve_overdue(now_ms, digest, &waiter),
-            );
+        let interval_ms = self.state.get_check_interval_ms();
+        if has_progress || interval_ms.is_none_or(|x| now_ms >= self.checked_at_ms + x) {
+            self.checked_at_ms = now_ms;
+            for (digest, waiter) in self.state.poll_overdue(now_ms) {
+                let result = self.state.resolve_overdue(now_ms, digest, &waiter);
+                self.finish_request(&waiter.recipient, result);
+            }
         }
         batches
     }
