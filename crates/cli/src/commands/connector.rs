@@ -106,7 +106,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let stop = async {
         tokio::select! {
             () = wait_for_termination() => {}
-            () = poll_configuration(&session.client) => {}
             () = wait_for_revocation(&session.client) => is_refused = true,
         }
     };
@@ -134,16 +133,6 @@ async fn warn_of_missing_elements(settler: Settler) {
             "no id element is registered for {type_name}, so each such message gets CH21; run \
              `pelham register UETR|TxId|EndToEndId --message-type {type_name}`"
         );
-    }
-}
-
-/// Keeps the client's poll recent and its connections open, so that no payment waits for them.
-/// Never returns.
-async fn poll_configuration(client: &Client) {
-    loop {
-        // After a failure, each request waits for a poll of its own.
-        client.fetch_recent_configuration(MAX_CONFIGURATION_AGE).await.ok();
-        tokio::time::sleep(MAX_CONFIGURATION_AGE / 10).await;
     }
 }
 

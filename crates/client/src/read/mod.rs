@@ -156,13 +156,15 @@ impl Reader {
     /// Returns whether the known committee is *tight*: stale validators can be as many as a poll's
     /// claims. Only a strict poll then reveals a handover, because a signer of the handover is among them.
     fn is_committee_tight(&self) -> bool {
-        self.get_poll_claim_count()
-            <= count_stale_validators(self.endpoint.network.bounds, self.count_vacancies())
+        let (bounds, vacant_count) = (self.endpoint.network.bounds, self.count_vacancies());
+        count_poll_claims(bounds, vacant_count) <= count_stale_validators(bounds, vacant_count)
     }
 
     fn count_vacancies(&self) -> usize {
+        let configuration = self.endpoint.get_configuration();
+        let validator_set = &configuration.committee.epoch.validator_set;
         let indexes = self.endpoint.validator_order.iter();
-        indexes.filter(|&&index| self.endpoint.find_validator_key(index).is_none()).count()
+        indexes.filter(|&&index| validator_set.get_validator(index).is_none()).count()
     }
 
     /// Returns the height below which a read would go back in time.

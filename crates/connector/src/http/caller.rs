@@ -6,10 +6,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
-    Extension,
-    extract::Request,
     http::{HeaderMap, StatusCode, header},
-    middleware::Next,
     response::{IntoResponse, Response},
 };
 use parking_lot::Mutex;
@@ -19,7 +16,6 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use super::{
     error::ApiError,
     policy::{AccessPolicy, PolicyReceiver},
-    request_log::RequestRecord,
     token::{Token, hash_bearer_token},
 };
 
@@ -76,7 +72,8 @@ impl Caller {
         policy.requires_certificate() && self.certificate_chain.is_empty()
     }
 
-    fn authenticate_request(&self, headers: &HeaderMap) -> Result<Token, &'static str> {
+    /// Returns the request's token, or the remedy.
+    pub fn authenticate_request(&self, headers: &HeaderMap) -> Result<Token, &'static str> {
         // The borrow delays a new policy until the token is recorded.
         let policy = self.policy.borrow();
         if self.lacks_certificate(&policy) {
@@ -93,23 +90,9 @@ impl Caller {
     }
 }
 
-/// Refuses a request without valid credentials, before its body is read. Gives any other its scopes.
-pub(super) async fn require_credentials(
-    Extension(caller): Extension<Arc<Caller>>,
-    Extension(record): Extension<Arc<RequestRecord>>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    match caller.authenticate_request(request.headers()) {
-        Ok(token) => {
-            record.record_token(&token.name);
-            request.extensions_mut().insert(token.scopes);
-            next.run(request).await
-        }
-        Err(message) => {
-            let error = ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
-            // Closing keeps a peer without a token from holding a connection slot.
-            ([(header::CONNECTION, "close")], error).into_response()
-        }
-    }
+/// Returns the response to a request without valid credentials.
+pub(super) fn refuse_credentials(message: &'static str) -> Response {
+    let error = ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
+    // Closing keeps a peer without a token from holding a connection slot.
+    ([(header::CONNECTION, "close")], error).into_response()
 }

@@ -4,11 +4,9 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Router,
     extract::State,
     http::{StatusCode, header},
     response::IntoResponse,
-    routing::get,
 };
 use pelham_payments::MAX_CONFIGURATION_AGE;
 
@@ -17,14 +15,12 @@ use super::Service;
 /// Below the default timeout of a Kubernetes probe, which is 1 s.
 const READINESS_TIMEOUT: Duration = Duration::from_millis(800);
 
-pub(super) fn build_health_router() -> Router<Arc<Service>> {
-    Router::new()
-        .route("/healthz", get(async || build_probe_response(true)))
-        .route("/readyz", get(check_readiness))
+pub(super) async fn check_liveness() -> impl IntoResponse {
+    build_probe_response(true)
 }
 
 /// Succeeds if enough validators have answered the last poll, which every submission needs.
-async fn check_readiness(State(service): State<Arc<Service>>) -> impl IntoResponse {
+pub(super) async fn check_readiness(State(service): State<Arc<Service>>) -> impl IntoResponse {
     let poll = service.client.fetch_recent_configuration(MAX_CONFIGURATION_AGE);
     build_probe_response(matches!(tokio::time::timeout(READINESS_TIMEOUT, poll).await, Ok(Ok(_))))
 }

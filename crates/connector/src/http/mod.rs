@@ -12,6 +12,7 @@ mod extract;
 mod health;
 mod messages;
 mod metrics;
+mod middleware;
 mod openapi;
 mod policy;
 mod reads;
@@ -33,13 +34,7 @@ mod views;
 use std::{sync::Arc, time::Duration};
 
 pub use admission::DEFAULT_MAX_PENDING_TRANSFERS;
-use axum::{
-    Json, Router,
-    http::{HeaderValue, StatusCode, header},
-    middleware,
-    response::Response,
-    routing::get,
-};
+use axum::{Router, http::StatusCode, middleware::from_fn_with_state};
 pub use openapi::build_openapi_document;
 use pelham_client::Client;
 use pelham_payments::{MAX_CONFIGURATION_AGE, Settler};
@@ -51,7 +46,7 @@ pub use token::TokenFile;
 use tokio_util::sync::CancellationToken;
 pub use transfer_request::{RequestError, parse_batch, parse_transfer};
 
-use self::{admission::Admission, error::ApiError, metrics::Metrics, policy::PolicyReceiver};
+use self::{admission::Admission, error::ApiError, metrics::Metrics, middleware::MiddlewareState, policy::PolicyReceiver};
 
 /// What all requests share.
 struct Service {
@@ -103,23 +98,12 @@ fn build_router(service: Service, logs_requests: bool) -> Router {
         let message = "no such method and path; GET /openapi.json lists the routes";
         move || async move { ApiError::new(status, "unknown_route", message) }
     };
-    let (router, _) = routes::list_routes().into_parts();
+    let (router, access_table) = routes::list_routes().into_router();
+    let metrics = Arc::clone(&service.metrics);
+    let state = Arc::new(MiddlewareState { access_table, metrics, logs_requests });
     router
-        .route("/openapi.json", get(async || Json(build_openapi_document())))
         .fallback(refuse_route(StatusCode::NOT_FOUND))
         .method_not_allowed_fallback(refuse_route(StatusCode::METHOD_NOT_ALLOWED))
-        .layer(middleware::from_fn(caller::require_credentials))
-        .merge(health::build_health_router())
-        .layer(middleware::from_fn_with_state(
-            (Arc::clone(&service.metrics), logs_requests),
-            request_log::record_request,
-        ))
-        .layer(middleware::map_response(forbid_caching))
+        .layer(from_fn_with_state(state, middleware::handle_request))
         .with_state(Arc::new(service))
-}
-
-/// A proxy may otherwise cache a 404, and repeat it after the transfer has settled.
-async fn forbid_caching(mut response: Response) -> Response {
-    response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    response
 }

@@ -33,7 +33,7 @@ pub(super) struct Binary(Vec<u8>);
 
 /// Returns the OpenAPI document.
 pub fn build_openapi_document() -> openapi::OpenApi {
-    let (_, mut document) = list_routes().into_parts();
+    let mut document = list_routes().into_document();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", scheme);
     document.paths.paths.values_mut().flat_map(iter_operations).for_each(add_shared_responses);

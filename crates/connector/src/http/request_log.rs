@@ -7,11 +7,8 @@ use std::{
 };
 
 use axum::{
-    Extension,
-    extract::{MatchedPath, Request, State},
+    extract::{MatchedPath, Request},
     http::{Method, StatusCode},
-    middleware::Next,
-    response::Response,
 };
 use pelham_iso20022::pacs002::Status;
 use pelham_payments::{OutcomeCounts, settlement::shorten_message};
@@ -19,7 +16,7 @@ use pelham_payments::{OutcomeCounts, settlement::shorten_message};
 use super::metrics::Metrics;
 
 /// The conventional status for a caller that disconnected before the response.
-const DISCONNECTED_STATUS: u16 = 499;
+const DISCONNECTED_STATUS: (u16, &str) = (499, "499");
 
 /// What is known of a request. It is logged when its last holder drops it, so a submission whose
 /// caller has disconnected is logged with its outcomes too.
@@ -39,8 +36,27 @@ pub(super) struct RequestRecord {
 }
 
 impl RequestRecord {
-    pub fn record_token(&self, name: &Arc<str>) {
-        self.token_name.set(Arc::clone(name)).ok();
+    pub fn new(request: &Request, peer: SocketAddr, metrics: Arc<Metrics>, is_logged: bool) -> Self {
+        Self {
+            metrics,
+            is_logged,
+            started_at: Instant::now(),
+            peer,
+            method: request.method().clone(),
+            path: shorten_message(request.uri().path().into()),
+            route: request.extensions().get().cloned(),
+            status: OnceLock::new(),
+            token_name: OnceLock::new(),
+            submission: OnceLock::new(),
+        }
+    }
+
+    pub fn record_token(&self, name: Arc<str>) {
+        self.token_name.set(name).ok();
+    }
+
+    pub fn record_status(&self, status: StatusCode) {
+        self.status.set(status).ok();
     }
 
     /// Records each transfer's status, and whether an earlier submission settled it.
@@ -61,40 +77,16 @@ impl RequestRecord {
     }
 }
 
-/// Gives the request its [`RequestRecord`].
-pub(super) async fn record_request(
-    State((metrics, is_logged)): State<(Arc<Metrics>, bool)>,
-    Extension(peer): Extension<SocketAddr>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let record = Arc::new(RequestRecord {
-        metrics,
-        is_logged,
-        started_at: Instant::now(),
-        peer,
-        method: request.method().clone(),
-        path: shorten_message(request.uri().path().into()),
-        route: request.extensions().get().cloned(),
-        status: OnceLock::new(),
-        token_name: OnceLock::new(),
-        submission: OnceLock::new(),
-    });
-    request.extensions_mut().insert(Arc::clone(&record));
-    let response = next.run(request).await;
-    record.status.set(response.status()).ok();
-    response
-}
-
 impl Drop for RequestRecord {
     fn drop(&mut self) {
-        let status = self.status.get().map_or(DISCONNECTED_STATUS, StatusCode::as_u16);
+        let status = self.status.get().map_or(DISCONNECTED_STATUS.0, StatusCode::as_u16);
         let (duration, submission) = (self.started_at.elapsed(), self.submission.get());
         // A caller must not be able to create series.
         let route = self.route.as_ref().map_or("other", MatchedPath::as_str);
         let is_known_method = matches!(self.method, Method::GET | Method::POST);
         let method = if is_known_method { self.method.as_str() } else { "other" };
-        self.metrics.requests.with_label_values(&[method, route, &status.to_string()]).inc();
+        let status_text = self.status.get().map_or(DISCONNECTED_STATUS.1, StatusCode::as_str);
+        self.metrics.requests.with_label_values(&[method, route, status_text]).inc();
         self.metrics
             .request_durations
             .with_label_values(&[method, route])

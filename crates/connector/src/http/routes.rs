@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::middleware;
-use utoipa::openapi::security::SecurityRequirement;
+use axum::{Json, Router, handler::Handler, http::Method, routing::get};
+use utoipa::openapi::{OpenApi, security::SecurityRequirement};
 use utoipa_axum::{
     router::{OpenApiRouter, UtoipaMethodRouter},
     routes,
@@ -11,10 +11,29 @@ use utoipa_axum::{
 
 use self::scoped::ScopedRoutes;
 use super::{
-    Service, messages, metrics, openapi, reads,
-    scope::{Scope, require_scope},
+    Service, health, messages, metrics, openapi, reads,
+    scope::Scope,
     statement, stream, submit,
 };
+
+/// Who may call a route.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Access {
+    Public,
+    AnyToken,
+    Scope(Scope),
+}
+
+/// The path, the method and the access rule of every route.
+pub(super) struct AccessTable(Vec<(String, Method, Access)>);
+
+impl AccessTable {
+    /// Returns the rule of the handler that serves `method` at the route `path`, if there is one.
+    pub fn find_access(&self, method: &Method, path: &str) -> Option<Access> {
+        let method = if method == Method::HEAD { &Method::GET } else { method };
+        self.0.iter().find(|rule| rule.0 == path && rule.1 == method).map(|rule| rule.2)
+    }
+}
 
 pub(super) fn list_routes() -> ScopedRoutes {
     ScopedRoutes::new()
@@ -37,34 +56,61 @@ pub(super) fn list_routes() -> ScopedRoutes {
         .add_route(Scope::Read, routes!(statement::get_statement_file))
         .add_route(Scope::Metrics, routes!(reads::get_status))
         .add_route(Scope::Metrics, routes!(metrics::get_metrics))
+        .add_unlisted_route(Access::AnyToken, "/openapi.json", async || Json(openapi::build_openapi_document()))
+        .add_unlisted_route(Access::Public, "/healthz", health::check_liveness)
+        .add_unlisted_route(Access::Public, "/readyz", health::check_readiness)
 }
 
 /// A module, so that [`list_routes`] cannot reach the router and add a route without a scope.
 mod scoped {
     use super::*;
 
-    pub struct ScopedRoutes(OpenApiRouter<Arc<Service>>);
+    pub struct ScopedRoutes(OpenApiRouter<Arc<Service>>, AccessTable);
 
     impl ScopedRoutes {
         pub fn new() -> Self {
-            Self(OpenApiRouter::with_openapi(openapi::build_base_document()))
+            Self(OpenApiRouter::with_openapi(openapi::build_base_document()), AccessTable(Vec::new()))
         }
 
         /// Serves `route` only to tokens with `scope`, and states that in the OpenAPI document.
-        pub fn add_route(self, scope: Scope, route: UtoipaMethodRouter<Arc<Service>>) -> Self {
+        pub fn add_route(mut self, scope: Scope, route: UtoipaMethodRouter<Arc<Service>>) -> Self {
             let (schemas, mut paths, handler) = route;
-            for item in paths.paths.values_mut() {
-                for operation in openapi::iter_operations(item) {
+            for (path, item) in &mut paths.paths {
+                for (method, operation) in [
+                    (Method::GET, &mut item.get),
+                    (Method::POST, &mut item.post),
+                    (Method::PUT, &mut item.put),
+                    (Method::PATCH, &mut item.patch),
+                    (Method::DELETE, &mut item.delete),
+                ] {
+                    let Some(operation) = operation else { continue };
                     operation.security =
                         Some(vec![SecurityRequirement::new("token", [scope.get_name()])]);
+                    self.1.0.push((path.clone(), method, Access::Scope(scope)));
                 }
+                let others = [&item.head, &item.options, &item.trace];
+                assert!(others.iter().all(|x| x.is_none()), "a method of {path} has no scope");
             }
-            let handler = handler.route_layer(middleware::from_fn_with_state(scope, require_scope));
-            Self(self.0.routes((schemas, paths, handler)))
+            Self(self.0.routes((schemas, paths, handler)), self.1)
         }
 
-        pub fn into_parts(self) -> (axum::Router<Arc<Service>>, utoipa::openapi::OpenApi) {
-            self.0.split_for_parts()
+        /// Serves GET requests for `path`, which the OpenAPI document omits.
+        pub fn add_unlisted_route<T: 'static>(
+            mut self,
+            access: Access,
+            path: &str,
+            handler: impl Handler<T, Arc<Service>>,
+        ) -> Self {
+            self.1.0.push((path.into(), Method::GET, access));
+            Self(self.0.route(path, get(handler)), self.1)
+        }
+
+        pub fn into_router(self) -> (Router<Arc<Service>>, AccessTable) {
+            (self.0.into(), self.1)
+        }
+
+        pub fn into_document(self) -> OpenApi {
+            self.0.into_openapi()
         }
     }
 }

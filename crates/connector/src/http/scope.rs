@@ -3,10 +3,8 @@
 use std::{fmt, str::FromStr};
 
 use axum::{
-    Extension,
-    extract::{Request, State},
+    body::Body,
     http::StatusCode,
-    middleware::Next,
     response::{IntoResponse, Response},
 };
 
@@ -55,7 +53,7 @@ impl Scopes {
     /// The scopes that change nothing.
     pub const READ_ONLY: Self = Self(Scope::Read.get_bit() | Scope::Metrics.get_bit());
 
-    fn contains(self, scope: Scope) -> bool {
+    pub(super) fn contains(self, scope: Scope) -> bool {
         self.0 & scope.get_bit() != 0
     }
 }
@@ -78,17 +76,9 @@ impl fmt::Display for Scopes {
     }
 }
 
-/// Refuses a request whose token lacks `scope`, before its body is parsed.
-pub(super) async fn require_scope(
-    State(scope): State<Scope>,
-    Extension(granted): Extension<Scopes>,
-    request: Request,
-    next: Next,
-) -> Response {
-    if granted.contains(scope) {
-        return next.run(request).await;
-    }
-    discard_body(request.into_body()).await;
+/// Returns the response to a request with `body`, whose token lacks `scope`.
+pub(super) async fn refuse_scope(body: Body, scope: Scope, granted: Scopes) -> Response {
+    discard_body(body).await;
     let message =
         format!("the route needs the scope {}, but the token has only {granted}", scope.get_name());
     ApiError::new(StatusCode::FORBIDDEN, "forbidden", message).into_response()

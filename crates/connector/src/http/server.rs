@@ -283,7 +283,6 @@ async fn serve_http(
 ) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(caller.get_peer());
         request.extensions_mut().insert(Arc::clone(&caller));
         if request.uri().path() == "/v1/stream" {
             stream_signal.store(true, Ordering::Relaxed);
