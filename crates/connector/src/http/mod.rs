@@ -46,7 +46,10 @@ pub use token::TokenFile;
 use tokio_util::sync::CancellationToken;
 pub use transfer_request::{RequestError, parse_batch, parse_transfer};
 
-use self::{admission::Admission, error::ApiError, metrics::Metrics, middleware::MiddlewareState, policy::PolicyReceiver};
+use self::{
+    admission::Admission, error::ApiError, metrics::Metrics, middleware::MiddlewareState,
+    policy::PolicyReceiver,
+};
 
 /// What all requests share.
 struct Service {

@@ -40,7 +40,7 @@ pub fn build_openapi_document() -> openapi::OpenApi {
     document
 }
 
-pub(super) fn iter_operations(item: &mut PathItem) -> impl Iterator<Item = &mut Operation> {
+fn iter_operations(item: &mut PathItem) -> impl Iterator<Item = &mut Operation> {
     let PathItem { get, post, put, patch, delete, .. } = item;
     [get, post, put, patch, delete].into_iter().flatten()
 }

@@ -36,7 +36,12 @@ pub(super) struct RequestRecord {
 }
 
 impl RequestRecord {
-    pub fn new(request: &Request, peer: SocketAddr, metrics: Arc<Metrics>, is_logged: bool) -> Self {
+    pub fn new(
+        request: &Request,
+        peer: SocketAddr,
+        metrics: Arc<Metrics>,
+        is_logged: bool,
+    ) -> Self {
         Self {
             metrics,
             is_logged,

@@ -11,9 +11,7 @@ use utoipa_axum::{
 
 use self::scoped::ScopedRoutes;
 use super::{
-    Service, health, messages, metrics, openapi, reads,
-    scope::Scope,
-    statement, stream, submit,
+    Service, health, messages, metrics, openapi, reads, scope::Scope, statement, stream, submit,
 };
 
 /// Who may call a route.
@@ -56,7 +54,9 @@ pub(super) fn list_routes() -> ScopedRoutes {
         .add_route(Scope::Read, routes!(statement::get_statement_file))
         .add_route(Scope::Metrics, routes!(reads::get_status))
         .add_route(Scope::Metrics, routes!(metrics::get_metrics))
-        .add_unlisted_route(Access::AnyToken, "/openapi.json", async || Json(openapi::build_openapi_document()))
+        .add_unlisted_route(Access::AnyToken, "/openapi.json", async || {
+            Json(openapi::build_openapi_document())
+        })
         .add_unlisted_route(Access::Public, "/healthz", health::check_liveness)
         .add_unlisted_route(Access::Public, "/readyz", health::check_readiness)
 }
@@ -69,7 +69,10 @@ mod scoped {
 
     impl ScopedRoutes {
         pub fn new() -> Self {
-            Self(OpenApiRouter::with_openapi(openapi::build_base_document()), AccessTable(Vec::new()))
+            Self(
+                OpenApiRouter::with_openapi(openapi::build_base_document()),
+                AccessTable(Vec::new()),
+            )
         }
 
         /// Serves `route` only to tokens with `scope`, and states that in the OpenAPI document.

@@ -47,6 +47,8 @@ pub struct Connector {
     http: HttpClient,
     counts: RequestCounts,
     _server: JoinSet<()>,
+    /// Holds the token's file, whose deletion would revoke it.
+    _directory: tempfile::TempDir,
 }
 
 #[derive(Default)]
@@ -98,7 +100,13 @@ impl Connector {
         let (server, mut task) = (Server::bind(client.clone(), &options)?, JoinSet::new());
         let http = HttpClient::new(server.get_address(), &std::fs::read_to_string(token_path)?)?;
         task.spawn(server.serve_until(std::future::pending()));
-        Ok(Self { client, http, counts: RequestCounts::default(), _server: task })
+        Ok(Self {
+            client,
+            http,
+            counts: RequestCounts::default(),
+            _server: task,
+            _directory: directory,
+        })
     }
 
     /// Does what `pelham register UETR` does when a bank joins. If that fails, its messages get CH21.
