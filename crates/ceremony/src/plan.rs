@@ -70,6 +70,7 @@ impl Plan {
 
     pub fn build_genesis(&self, keys: &CommitteeKeys, election_seed: Certificate) -> Genesis {
         Genesis {
+            encryption_keys: Default::default(),
             format_version: if self.version_2.is_some() { Genesis::FORMAT_VERSION } else { 1 },
             name: self.name.clone(),
             is_development: false,

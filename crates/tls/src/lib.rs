@@ -4,6 +4,7 @@
 //! with a mutual TLS 1.3 handshake pinned to known keys.
 //! A [`stream`] carries length-prefixed messages for clients and for requests between peers.
 
+mod blocking_signer;
 mod error;
 pub mod stream;
 mod tls;

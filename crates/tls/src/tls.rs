@@ -24,7 +24,7 @@ use rustls::{
 };
 use zeroize::Zeroizing;
 
-use crate::stream::Protocol;
+use crate::{blocking_signer::BlockingSigner, stream::Protocol};
 
 /// An Ed25519 public key.
 pub type PublicKey = [u8; 32];
@@ -44,6 +44,8 @@ pub struct Identity {
     certified_key: Arc<CertifiedKey>,
     public_key: PublicKey,
     network_id: [u8; 32],
+    /// Whether a signature can block its thread.
+    pub(crate) is_blocking: bool,
 }
 
 impl Identity {
@@ -55,7 +57,20 @@ impl Identity {
         let encoded = signing_key.public_key().expect("Ed25519 keys have a public key").to_vec();
         let public_key = decode_public_key(&encoded).expect("the public key is Ed25519");
         let certified_key = Arc::new(CertifiedKey::new(vec![encoded.into()], signing_key));
-        Self { certified_key, public_key, network_id }
+        Self { certified_key, public_key, network_id, is_blocking: false }
+    }
+
+    /// Returns the identity of a client for which `sign_message` signs. That function may block, and
+    /// must end within a timeout.
+    pub fn from_blocking_signer(
+        public_key: PublicKey,
+        network_id: [u8; 32],
+        sign_message: impl Fn(&[u8]) -> Result<[u8; 64], String> + Send + Sync + 'static,
+    ) -> Self {
+        let encoded = [PUBLIC_KEY_PREFIX, &public_key].concat();
+        let signer = Arc::new(BlockingSigner(Arc::new(sign_message)));
+        let certified_key = Arc::new(CertifiedKey::new(vec![encoded.into()], signer));
+        Self { certified_key, public_key, network_id, is_blocking: true }
     }
 
     /// Returns the public key that other endpoints pin.

@@ -7,7 +7,7 @@ use pelham_crypto::{
     Digest,
     erasure::EncodedData,
     hash_value,
-    signature::{Signature, SigningKey},
+    signature::{PublicKey, Signature, SigningKey},
 };
 
 use crate::{
@@ -144,6 +144,29 @@ impl Bundle {
         network: &Network,
         debtor: AccountId,
         key: &SigningKey,
+        times_ms: (u64, u64),
+        instructions: Vec<Instruction>,
+        envelopes: (Vec<u8>, Option<Recipients>),
+        payloads: &[u8],
+    ) -> Self {
+        let public_key = key.get_public_key();
+        let bundle = Self::build_unsigned(
+            network,
+            debtor,
+            public_key,
+            times_ms,
+            instructions,
+            envelopes,
+            payloads,
+        );
+        Self { signature: key.sign(&bundle.compute_digest(&network.id)), ..bundle }
+    }
+
+    /// Like [`Self::sign_encrypted`], but the holder of `public_key` has yet to set `signature`.
+    pub fn build_unsigned(
+        network: &Network,
+        debtor: AccountId,
+        public_key: PublicKey,
         (submitted_at_ms, expires_at_ms): (u64, u64),
         instructions: Vec<Instruction>,
         (mut envelope_lengths, recipients): (Vec<u8>, Option<Recipients>),
@@ -166,7 +189,6 @@ impl Bundle {
             authority: None,
             recipients,
         };
-        let public_key = key.get_public_key();
         if network.genesis_configuration.get_signing_key(&bundle) != Some(public_key) {
             bundle.authority = Some(Box::new(Authority {
                 key: public_key,
@@ -174,7 +196,6 @@ impl Bundle {
                 operation: None,
             }));
         }
-        bundle.signature = key.sign(&bundle.compute_digest(&network.id));
         bundle
     }
 

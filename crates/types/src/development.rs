@@ -68,6 +68,7 @@ impl DevelopmentNetwork {
             operator_policy: OperatorPolicy::default(),
             excludes_old_releases: true,
             id_element: Some(IdElement::Uetr),
+            encryption_keys: Default::default(),
         };
         Self { genesis, validator_keys, client_keys, operator_key }
     }

@@ -4,14 +4,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{
     CryptoError, Digest, hash_value,
     ring::{PossessionProof, RingPublicKey},
-    signature::PublicKey,
+    signature::{PublicKey, VerifyingKey},
     threshold::{Certificate, CommitteeKey, ShareKey},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Currency, CurrencyCode, IdElement, MAX_OPERATOR_KEYS, MemberSet, Timing,
-    ValidatorIndex, ValidatorIndexes,
+    Bundle, Currency, CurrencyCode, EncryptionKeys, IdElement, MAX_OPERATOR_KEYS, MemberSet,
+    Timing, ValidatorIndex, ValidatorIndexes,
 };
 
 /// Everything that the members agree on before the first round.
@@ -58,6 +58,10 @@ pub struct Genesis {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id_element: Option<IdElement>,
+    /// The separate encryption keys of members and operators. Version 1 has none.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "EncryptionKeys::is_empty")]
+    pub encryption_keys: EncryptionKeys,
 }
 
 /// Which operator keys must approve funding and changes.
@@ -123,6 +127,8 @@ pub enum GenesisError {
         "id_element needs format_version 2; on this network, each member runs `pelham register`"
     )]
     UnsupportedIdElement,
+    #[error("encryption_keys lists {0}, which is no client or operator key of a version 2 genesis")]
+    UnrelatedEncryptionKey(PublicKey),
     #[error("the member count is {0}; it must be between 3 and 256")]
     MemberCount(usize),
     #[error(
@@ -253,7 +259,7 @@ impl Genesis {
     pub fn compute_network_id(&self) -> Digest {
         match self.may_have_legacy_entries() {
             true => hash_value("pelham/genesis", self),
-            false => hash_value("pelham/genesis", &(self, self.id_element)),
+            false => hash_value("pelham/genesis", &(self, self.id_element, &self.encryption_keys)),
         }
     }
 
@@ -277,7 +283,7 @@ impl Genesis {
         [self.operator_key].into_iter().chain(self.operator_policy.other_keys.iter().copied())
     }
 
-    /// Checks everything that needs no cryptography, and returns the fault bounds.
+    /// Checks everything but the keys and proofs of the validators, and returns the fault bounds.
     pub fn check_structure(&self) -> Result<FaultBounds, GenesisError> {
         if !(1..=Self::FORMAT_VERSION).contains(&self.format_version) {
             return Err(GenesisError::UnsupportedVersion(self.format_version));
@@ -297,6 +303,14 @@ impl Genesis {
         let keys = members.iter().flat_map(|member| [member.validator_key, member.client_key]);
         check_unique("key", keys.chain(self.iter_operator_keys()))?;
         check_operators(self.iter_operator_keys().count(), self.operator_policy.threshold)?;
+        for (key, encryption_key) in &self.encryption_keys {
+            let mut signing_keys =
+                members.iter().map(|member| member.client_key).chain(self.iter_operator_keys());
+            if self.may_have_legacy_entries() || !signing_keys.any(|known| known == *key) {
+                return Err(GenesisError::UnrelatedEncryptionKey(*key));
+            }
+            VerifyingKey::new(encryption_key)?;
+        }
         // An identifier that equals an index would make `parse_member` ambiguous.
         let indexes = bounds.iter_members().map(|index| index.to_string());
         let identifiers = members.iter().flat_map(list_identifiers).map(str::to_ascii_uppercase);

@@ -13,6 +13,7 @@ mod authority;
 mod batch;
 mod block;
 mod bundle;
+mod client_key;
 mod client_keys;
 pub mod client_protocol;
 mod committee;
@@ -20,6 +21,7 @@ mod configuration;
 mod control;
 pub mod development;
 mod digest_selector;
+mod encryption_keys;
 mod entry;
 pub mod frame;
 mod genesis;
@@ -62,6 +64,7 @@ pub use batch::{
 };
 pub use block::{Block, BlockId, BlockVersion, FullBlock, Notarization, Proposal};
 pub use bundle::{Bundle, BundleError, BundleLayout, BundlePrefix, EncodedBundle, compute_weight};
+pub use client_key::ClientKey;
 pub use client_keys::ClientKeys;
 pub use committee::{
     Activation, CommitteeError, CommitteeProof, CommitteeState, Epoch, Plan, ValidatorAddresses,
@@ -74,6 +77,7 @@ pub use configuration::{
 };
 pub use control::{Control, MAX_WINDOW_LIMITS, NO_LIMIT, WindowLimit};
 pub use digest_selector::DigestSelector;
+pub use encryption_keys::{EncryptionKeys, PublicKeyPair};
 pub use entry::{Entry, Posting, Role};
 pub use genesis::{FaultBounds, Genesis, GenesisError, Member, OperatorPolicy};
 pub use group::MAX_GROUP_KEYS;

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, AccountStatus, Activation, Administrators, Currency, Cutover, DirectoryEntry,
-    IdElement, IdElements, Instruction, Kind, OPERATOR, RuleActivation, Timing, TransferId,
-    ValidatorAddresses, ValidatorSetChange,
+    EncryptionKeys, IdElement, IdElements, Instruction, Kind, OPERATOR, RuleActivation, Timing,
+    TransferId, ValidatorAddresses, ValidatorSetChange,
 };
 
 /// One change. A member signs `RotateKey` and `RegisterIdElements` itself, and the operators approve all others.
@@ -79,6 +79,12 @@ pub enum Operation {
     SetCutover(Cutover),
     /// Removes the directory's entries of the identifiers `removed`, and then adds `added`.
     ChangeDirectory { added: Vec<DirectoryEntry>, removed: Vec<String> },
+    /// Applies `operation`, which adds client or operator keys, and registers their encryption keys.
+    WithEncryptionKeys {
+        #[borsh(deserialize_with = "crate::encryption_keys::read_key_operation")]
+        operation: Box<Operation>,
+        encryption_keys: EncryptionKeys,
+    },
     /// An operation that a later rule version defines. This program can store it and ACK its batch.
     Extension {
         code: u8,
@@ -122,13 +128,14 @@ impl Operation {
         Self::RotateKey { key: new_key.get_public_key(), possession }
     }
 
-    pub(crate) fn hash_possession(network_id: &Digest, member: AccountId) -> Digest {
+    /// Returns the message that the new key of a rotation signs.
+    pub fn hash_possession(network_id: &Digest, member: AccountId) -> Digest {
         hash_value("pelham/key-possession", &(network_id, member))
     }
 
     /// Returns whether a bundle of `debtor` may carry this operation.
     pub fn is_allowed_for(&self, debtor: AccountId) -> bool {
-        match self {
+        match self.get_base() {
             Self::RotateKey { .. } | Self::RegisterIdElements(_) => debtor != OPERATOR,
             Self::Extension { .. } => true,
             _ => debtor == OPERATOR,
@@ -137,7 +144,7 @@ impl Operation {
 
     /// Returns the names and the key of the member that this operation adds, if it adds one.
     pub fn get_added_member(&self) -> Option<(&MemberIdentity, &PublicKey)> {
-        match self {
+        match self.get_base() {
             Self::AddMember { identity, key } | Self::AddRegisteredMember { identity, key, .. } => {
                 Some((identity, key))
             }

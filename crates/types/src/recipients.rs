@@ -21,7 +21,9 @@ impl Configuration {
     /// Returns the index and the value of the key to which payloads for `member` are encrypted.
     pub fn find_encryption_key(&self, member: AccountId) -> Option<(u16, PublicKey)> {
         let (last, earlier) = self.get_account(member)?.keys.get_records().split_last()?;
-        last.revoked_height.is_none().then_some((earlier.len() as u16, last.key))
+        last.revoked_height
+            .is_none()
+            .then_some((earlier.len() as u16, self.get_encryption_key(last.key)))
     }
 
     /// Returns the value that a bundle signs if it is encrypted under this configuration. It names

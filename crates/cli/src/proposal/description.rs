@@ -32,6 +32,13 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
         }
     };
     Ok(match operation {
+        Operation::WithEncryptionKeys { operation, encryption_keys } => {
+            let base =
+                describe_action(&Action::Change(Operation::clone(operation)), configuration)?;
+            encryption_keys.iter().fold(base, |text, (key, encryption_key)| {
+                format!("{text}; encrypt the payloads of {key} to {encryption_key}")
+            })
+        }
         Operation::RotateKey { key, .. } => format!("rotate the client key to {key}"),
         Operation::ReplaceKey { member, key: None }
             if configuration.supervisor == Some(*member) =>

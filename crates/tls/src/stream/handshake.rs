@@ -17,6 +17,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 use super::resolver::{connect_addresses, resolve_address};
 use super::socket::{SharedSocket, open_socket};
 use super::{Connection, Protocol};
+use crate::blocking_signer::run_blocking_handshake;
 use crate::tls::{PinnedKeys, parse_release, require_alpn};
 use crate::{Identity, NetworkError, PublicKey};
 
@@ -54,25 +55,16 @@ pub async fn connect_with_protocol(
     identity: &Identity,
     expected_key: Option<&PublicKey>,
 ) -> Result<Connection, NetworkError> {
-    connect_with_config(
-        source_ip,
-        address,
-        identity.build_client_config(&protocol.get_name(), expected_key)?,
-    )
-    .await
-}
-
-async fn connect_with_config(
-    source_ip: Option<IpAddr>,
-    address: &str,
-    config: Arc<ClientConfig>,
-) -> Result<Connection, NetworkError> {
+    let config = identity.build_client_config(&protocol.get_name(), expected_key)?;
     let build_connect_error = |source| NetworkError::Connect { address: address.into(), source };
     let connect_remotes = |remotes| async {
         let stream = open_socket(source_ip, remotes).await.map_err(build_connect_error)?;
-        run_client_handshake(stream, config.clone())
-            .await
-            .map_err(|source| NetworkError::Handshake { address: address.into(), source })
+        let handshake = run_client_handshake(stream, config.clone());
+        let result = match identity.is_blocking {
+            true => run_blocking_handshake(handshake).await,
+            false => handshake.await,
+        };
+        result.map_err(|source| NetworkError::Handshake { address: address.into(), source })
     };
     let attempt = async {
         let addresses = resolve_address(address).await.map_err(build_connect_error)?;

@@ -64,6 +64,8 @@ pub enum OperationError {
     KeyInUse(PublicKey),
     #[error("{0} is not a valid Ed25519 public key")]
     InvalidKey(PublicKey),
+    #[error("an encryption key is given for {0}, which the operation does not add")]
+    UnrelatedEncryptionKey(PublicKey),
     #[error("the new key's proof of possession is invalid")]
     InvalidPossession,
     #[error("the member has had {MAX_SELF_ROTATED_KEYS} keys; only the operators can replace it")]
@@ -232,6 +234,10 @@ impl Configuration {
                 next.timing = Some(timing);
             }
             Operation::ResetLedgerTime => {}
+            Operation::WithEncryptionKeys { operation, encryption_keys } => {
+                next = self.apply_operation(operation, context)?;
+                next.add_encryption_keys(self, encryption_keys)?;
+            }
             Operation::AddMembers(members) => next.add_members(members)?,
             Operation::SetAdministrators { member, administrators } => {
                 administrators.iter().try_for_each(|x| self.check_administrators(x))?;
@@ -259,7 +265,7 @@ impl Configuration {
 
     /// Fails if `operation`, whose result this is, has passed the limit for its kind.
     fn check_size(&self, operation: &Operation) -> Result {
-        let (balance_count, max_bytes) = match operation {
+        let (balance_count, max_bytes) = match operation.get_base() {
             Operation::AddMember { .. }
             | Operation::AddRegisteredMember { .. }
             | Operation::RenameMember { .. }

@@ -11,7 +11,9 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Account, Configuration, Cutover, Directory};
-use crate::{AccountId, Administrators, FIRST_RULE_VERSION, IdElements, RuleVersion};
+use crate::{
+    AccountId, Administrators, EncryptionKeys, FIRST_RULE_VERSION, IdElements, RuleVersion,
+};
 
 /// Precedes an encoding with extensions. Any other starts with the length of the network's name.
 const EXTENDED_PREFIX: [u8; 4] = u32::MAX.to_le_bytes();
@@ -25,6 +27,7 @@ enum Extension {
     OpenPaymentLimits(Vec<(AccountId, u32)>),
     Cutovers(Vec<Cutover>),
     Directory(Directory),
+    EncryptionKeys(EncryptionKeys),
 }
 
 impl Configuration {
@@ -41,6 +44,8 @@ impl Configuration {
                 .map(Extension::OpenPaymentLimits),
             (!self.cutovers.is_empty()).then(|| Extension::Cutovers(self.cutovers.clone())),
             (!self.directory.is_empty()).then(|| Extension::Directory(self.directory.clone())),
+            (!self.encryption_keys.is_empty())
+                .then(|| Extension::EncryptionKeys(self.encryption_keys.clone())),
         ];
         extensions.into_iter().flatten().collect()
     }
@@ -67,6 +72,7 @@ impl Configuration {
     /// Returns `None` if `extension` names an unknown account.
     fn apply_extension(&mut self, extension: &Extension) -> Option<()> {
         match extension {
+            Extension::EncryptionKeys(keys) => self.encryption_keys = keys.clone(),
             Extension::RuleVersion(rule_version) => self.rule_version = *rule_version,
             Extension::IdElements(values) => {
                 self.set_values(values, |account, value| account.id_elements = *value)?;
@@ -99,6 +105,7 @@ impl Configuration {
             timing: BorshDeserialize::deserialize_reader(reader)?,
             committee: BorshDeserialize::deserialize_reader(reader)?,
             rule_version: FIRST_RULE_VERSION,
+            encryption_keys: EncryptionKeys::new(),
             cutovers: Vec::new(),
             directory: Directory::default(),
         })
@@ -123,6 +130,7 @@ impl BorshSerialize for Configuration {
             timing,
             committee,
             rule_version: _,
+            encryption_keys: _,
             cutovers: _,
             directory: _,
         } = self;

@@ -24,8 +24,8 @@ pub use self::{
     key_history::{KeyHistory, KeyRecord},
 };
 use crate::{
-    AccountId, Administrators, ClientKeys, CommitteeState, Currency, CurrencyCode, Entry,
-    FIRST_RULE_VERSION, Genesis, Height, IdElements, Member, OPERATOR, Outcome, RuleVersion,
+    AccountId, Administrators, ClientKeys, CommitteeState, Currency, CurrencyCode, EncryptionKeys,
+    Entry, FIRST_RULE_VERSION, Genesis, Height, IdElements, Member, OPERATOR, Outcome, RuleVersion,
     Timing,
 };
 
@@ -59,6 +59,9 @@ pub struct Configuration {
     pub committee: CommitteeState,
     /// The rules of the next block, unless that precedes the first block of version 4.
     pub rule_version: RuleVersion,
+    /// The separate encryption keys of current and revoked client and operator keys.
+    #[serde(default, skip_serializing_if = "EncryptionKeys::is_empty")]
+    pub encryption_keys: EncryptionKeys,
     /// The ends of the business days, in the order of their dates. Without any, no day is closed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cutovers: Vec<Cutover>,
@@ -141,6 +144,7 @@ impl Configuration {
             timing: None,
             committee: CommitteeState::from_genesis(genesis),
             rule_version: FIRST_RULE_VERSION,
+            encryption_keys: genesis.encryption_keys.clone(),
             cutovers: Vec::new(),
             directory: Directory::default(),
         }

@@ -2,6 +2,7 @@
 
 mod authority;
 mod committee;
+mod encryption_keys;
 mod genesis;
 mod instructions;
 mod operations;
