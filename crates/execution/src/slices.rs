@@ -59,9 +59,12 @@ impl ChunkCaches {
 
     /// Keeps this validator's verified `chunks` of the new batch `id` in memory.
     pub fn cache_chunks(&self, id: BatchId, chunks: &[Chunk]) {
-        // An author's chunk shares the buffer of all validators' chunks.
-        let copies = chunks.iter().map(|chunk| Bytes::copy_from_slice(&chunk.data)).collect();
-        insert_chunks(&self.written, id, copies);
+        // An author's chunk shares the buffer of all validators' chunks, which must not be retained.
+        let detach_data = |Chunk { data, .. }: &Chunk| match data.is_unique() {
+            true => data.clone(),
+            false => Bytes::copy_from_slice(data),
+        };
+        insert_chunks(&self.written, id, chunks.iter().map(detach_data).collect());
     }
 
     /// Answers `queries` if all their batches are cached. Never waits for the disk.

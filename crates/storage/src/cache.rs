@@ -1,12 +1,13 @@
 //! A first-in, first-out cache with a limit in bytes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
+use std::hash::Hash;
 
 /// A map that evicts its oldest values to stay within a size limit. It keeps the newest value
 /// even if that alone exceeds the limit.
 #[derive(Debug)]
 pub struct BoundedCache<Key, Value> {
-    values: BTreeMap<Key, Value>,
+    values: HashMap<Key, Value>,
     sizes_by_age: VecDeque<(Key, usize)>,
     size_bytes: usize,
     capacity_bytes: usize,
@@ -15,11 +16,11 @@ pub struct BoundedCache<Key, Value> {
     max_bytes: usize,
 }
 
-impl<Key: Copy + Ord, Value: Clone> BoundedCache<Key, Value> {
+impl<Key: Copy + Eq + Hash, Value: Clone> BoundedCache<Key, Value> {
     /// Returns an empty cache.
     pub fn new(capacity_bytes: usize) -> Self {
         Self {
-            values: BTreeMap::new(),
+            values: HashMap::new(),
             sizes_by_age: VecDeque::new(),
             size_bytes: 0,
             capacity_bytes,

@@ -14,6 +14,8 @@ use crate::{StoreConfig, StoredBatch, overflow::Overflow};
 /// A batch stays this many heights beyond its inclusion window, for peers that lag and do not yet
 /// know its height.
 const RETENTION_HEIGHTS: u64 = 32;
+/// The content of an executed batch of at most this age stays cached at any load.
+const CACHED_HEIGHTS: u64 = 16;
 /// The number of batch locations that memory holds for each block.
 const BATCHES_PER_BLOCK: usize = 32;
 
@@ -103,6 +105,7 @@ impl PendingItems {
     ///
     /// Executed batches stay cached for lagging peers, but only while the cache is under half full.
     /// Otherwise they would displace new batches, which the executor would have to read from disk.
+    /// Those older than [`CACHED_HEIGHTS`] stay only while it is under a sixteenth full.
     pub fn prune(&mut self, height: Height, batch_ids: &[BatchId]) -> Vec<Arc<HashedBatch>> {
         while let Some(entry) = self.blocks.first_entry()
             && entry.key().round <= height
@@ -119,10 +122,13 @@ impl PendingItems {
             contents.extend(entry.remove().cached);
         }
         self.executed_ids.extend(batch_ids);
-        let is_half_full = |cached_bytes| cached_bytes > self.capacity_bytes / 2;
-        while let Some(id) = (self.executed_ids)
-            .pop_front_if(|id| id.name.round < first_round || is_half_full(self.cached_bytes))
-        {
+        let get_limit_bytes = |id: &BatchId| match id.name.round + CACHED_HEIGHTS < height {
+            true => self.capacity_bytes / 16,
+            false => self.capacity_bytes / 2,
+        };
+        while let Some(id) = (self.executed_ids).pop_front_if(|id| {
+            id.name.round < first_round || self.cached_bytes > get_limit_bytes(id)
+        }) {
             if let Some(batch) = self.batches.get_mut(&id) {
                 self.cached_bytes -= count_cached_bytes(batch);
                 contents.extend(batch.cached.take());

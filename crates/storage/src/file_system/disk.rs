@@ -16,6 +16,12 @@ use crate::{Result, StorageError};
 
 /// The largest single direct read or write, which bounds each thread's aligned buffer.
 const MAX_TRANSFER_BYTES: usize = 2 << 20;
+/// The end of a buffered file that appends leave in the page cache. See `journal/fresh-memory.md`.
+#[cfg(target_os = "linux")]
+const CACHED_TAIL_BYTES: u64 = 8 << 20;
+/// Older pages are released in steps of this size.
+#[cfg(target_os = "linux")]
+const RELEASE_STEP_BYTES: u64 = 2 << 20;
 
 /// A data directory, locked against other processes until this value is dropped.
 ///
@@ -166,11 +172,33 @@ impl DiskFile {
     }
 
     fn write_direct(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES) {
+            return self.file.write_all_at(bytes, offset);
+        }
         use_aligned_buffer(bytes.len(), |pages| {
             pages.copy_from_slice(bytes);
             self.file.write_all_at(pages, offset)
         })
     }
+
+    /// Bounds the page cache of a file that grows by appends, of which `written` is the last.
+    ///
+    /// The advice starts the write-back of dirty pages and drops clean ones, so each page gets it
+    /// twice. It also spreads the writes that the next sync would otherwise issue at once.
+    #[cfg(target_os = "linux")]
+    fn release_old_pages(&self, written: std::ops::Range<u64>) {
+        let [start, end] = [written.start, written.end]
+            .map(|offset| (offset - offset % RELEASE_STEP_BYTES).saturating_sub(CACHED_TAIL_BYTES));
+        if start < end {
+            let start = start.saturating_sub(RELEASE_STEP_BYTES);
+            let length = std::num::NonZeroU64::new(end - start);
+            // This is a hint. The next sync reports a failed write-back.
+            _ = rustix::fs::fadvise(&self.file, start, length, rustix::fs::Advice::DontNeed);
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn release_old_pages(&self, _written: std::ops::Range<u64>) {}
 }
 
 /// Lends `action` a page-aligned buffer of `length` bytes, which each thread reuses.
@@ -197,6 +225,7 @@ impl File for DiskFile {
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.written_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         if !self.is_direct {
+            self.release_old_pages(offset..offset.saturating_add(bytes.len() as u64));
             return self.file.write_all_at(bytes, offset);
         }
         (bytes.chunks(MAX_TRANSFER_BYTES).zip((offset..).step_by(MAX_TRANSFER_BYTES)))

@@ -37,6 +37,10 @@ pub use self::writer::SyncJob;
 use crate::error::IoContext;
 use crate::{FileSystem, Result, StorageError};
 
+/// A group's buffer doubles from this capacity. mimalloc aligns such sizes to a page, so a direct
+/// write needs no copy.
+const MIN_BUFFER_BYTES: usize = 16 << 10;
+
 /// Proof that every record appended before a call of [`Log::sync`] is durable.
 #[derive(Debug)]
 pub struct Synced {
@@ -60,6 +64,8 @@ pub struct Log {
     group_start: LogPosition,
     /// The frames of the next group. Empty if no record awaits a sync.
     group: Vec<u8>,
+    /// The empty buffer of the last group that was written.
+    spare_buffer: Arc<Mutex<Vec<u8>>>,
 }
 
 impl Log {
@@ -222,7 +228,8 @@ impl Log {
     fn new(segments: Segments, watermark: Watermark, group_start: LogPosition) -> Result<Self> {
         let (last_end_frame, segments) = (segments.get_synced_position(), Arc::new(segments));
         let writer = Arc::new(GroupWriter::new(segments.clone(), watermark, group_start)?.into());
-        Ok(Self { segments, writer, last_end_frame, group_start, group: Vec::new() })
+        let (group, spare_buffer) = Default::default();
+        Ok(Self { segments, writer, last_end_frame, group_start, group, spare_buffer })
     }
 
     /// Buffers `record` for the next [`Log::sync`], and returns its final location.
@@ -235,6 +242,8 @@ impl Log {
     /// The argument holds earlier records, which `encode` must not change.
     pub fn append_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> LogLocation {
         if self.group.is_empty() {
+            self.group = std::mem::take(&mut *self.spare_buffer.lock());
+            self.group.reserve(MIN_BUFFER_BYTES);
             self.append_frame(GROUP_START_TAG);
         }
         let start = self.group.len();
@@ -269,10 +278,8 @@ impl Log {
         let (start, end_frame) = (self.group_start, self.append_frame(GROUP_END_TAG));
         self.last_end_frame = end_frame;
         self.group_start = self.segments.format.get_next_group(end_frame);
-        // Small and large groups alternate, and growing a buffer copies it into untouched pages.
-        let next_group = Vec::with_capacity(self.group.len().max(self.group.capacity() / 8 * 7));
-        let frames = std::mem::replace(&mut self.group, next_group);
-        Some(SyncJob { writer: self.writer.clone(), frames, start, end_frame })
+        let (frames, spare_buffer) = (std::mem::take(&mut self.group), self.spare_buffer.clone());
+        Some(SyncJob { writer: self.writer.clone(), frames, spare_buffer, start, end_frame })
     }
 
     /// Returns whether a [`SyncJob`] has not succeeded yet.

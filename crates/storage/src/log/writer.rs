@@ -12,6 +12,8 @@ use crate::{Access, File, PAGE_BYTES, Result, StorageError};
 
 /// Disk space is reserved in steps of this size, which keeps block allocation out of most syncs.
 const RESERVATION_BYTES: u64 = 8 << 20;
+/// A larger buffer is freed after its group.
+const MAX_SPARE_BYTES: usize = 4 << 20;
 
 /// The write and the `fdatasync` of one group. It may run on any thread.
 #[derive(Debug)]
@@ -19,6 +21,8 @@ const RESERVATION_BYTES: u64 = 8 << 20;
 pub struct SyncJob {
     pub(super) writer: Arc<Mutex<GroupWriter>>,
     pub(super) frames: Vec<u8>,
+    /// Receives the buffer of `frames` for a later group.
+    pub(super) spare_buffer: Arc<Mutex<Vec<u8>>>,
     pub(super) start: LogPosition,
     pub(super) end_frame: LogPosition,
 }
@@ -32,7 +36,12 @@ impl SyncJob {
             return Err(StorageError::Poisoned { file: writer.segments.log_name.clone() });
         }
         self.frames.resize(self.frames.len().next_multiple_of(PAGE_BYTES), 0);
-        writer.write_group(&self.frames, self.end_frame)
+        writer.write_group(&self.frames, self.end_frame)?;
+        if self.frames.capacity() <= MAX_SPARE_BYTES {
+            self.frames.clear();
+            *self.spare_buffer.lock() = self.frames;
+        }
+        Ok(())
     }
 }
 
