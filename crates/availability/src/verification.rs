@@ -35,20 +35,20 @@ impl AdmittedBatches {
     }
 
     /// Hashes the batches, and checks their signatures and chunks.
+    ///
+    /// An invalid signature costs one more check for each batch. Its author's later batches are
+    /// ignored, so each Byzantine validator causes that once.
     pub fn verify_batches(
         mut self,
         verify_signatures: impl Fn(&[SignedDigest]) -> bool,
     ) -> VerifiedBatches {
-        let hash_batch = |AdmittedBatch { batch, chunks, available_digests }| {
-            let batch = Arc::new(HashedBatch::new(&self.network.id, batch));
-            (available_digests.is_empty() || available_digests.contains(&batch.id.digest))
-                .then(|| AcceptedBatch { ack: PendingAck(batch.id), batch, chunks })
-        };
-        let mut batches: Vec<_> = self.batches.drain(..).filter_map(hash_batch).collect();
+        let mut batches = self.hash_batches();
         let mut faulty_authors = MemberSet::default();
+        let mut chunk_verdicts = self.verify_chunks(&batches).into_iter();
         let are_signatures_valid = self.has_valid_signatures(&batches, &verify_signatures);
         batches.retain(|accepted| {
-            let is_valid = self.has_valid_chunks(accepted)
+            let verdicts = chunk_verdicts.by_ref().take(accepted.chunks.len());
+            let is_valid = verdicts.filter(|is_valid| *is_valid).count() == accepted.chunks.len()
                 && (are_signatures_valid
                     || self
                         .has_valid_signatures(std::slice::from_ref(accepted), &verify_signatures));
@@ -60,16 +60,25 @@ impl AdmittedBatches {
         VerifiedBatches { valid_batches: batches, faulty_authors }
     }
 
-    fn has_valid_chunks(&self, accepted: &AcceptedBatch) -> bool {
-        accepted.batch.batch.bundles.iter().zip(&accepted.chunks).all(|(bundle, chunk)| {
-            let length = bundle.get_payload_length();
-            self.network.erasure_code.verify_chunk(
-                &bundle.chunk_root,
-                self.network.get_chunk_index(self.own_index),
-                length,
-                chunk,
-            )
-        })
+    /// Takes the batches, and drops those that lack the digest under which they were admitted.
+    fn hash_batches(&mut self) -> Vec<AcceptedBatch> {
+        let contents = Vec::from_iter(self.batches.iter().map(|admitted| admitted.batch.clone()));
+        let hashed = HashedBatch::hash_batches(&self.network.id, &contents);
+        let accept_batch = |(admitted, batch): (AdmittedBatch, HashedBatch)| {
+            let AdmittedBatch { chunks, available_digests, .. } = admitted;
+            (available_digests.is_empty() || available_digests.contains(&batch.id.digest))
+                .then(|| AcceptedBatch { ack: PendingAck(batch.id), batch: batch.into(), chunks })
+        };
+        self.batches.drain(..).zip(hashed).filter_map(accept_batch).collect()
+    }
+
+    /// Returns whether each chunk of `batches` is valid. The inbox has checked their number.
+    fn verify_chunks(&self, batches: &[AcceptedBatch]) -> Vec<bool> {
+        let pairs = batches.iter().flat_map(|it| it.batch.batch.bundles.iter().zip(&it.chunks));
+        let items =
+            pairs.map(|(bundle, chunk)| (&bundle.chunk_root, bundle.get_payload_length(), chunk));
+        let index = self.network.get_chunk_index(self.own_index);
+        self.network.erasure_code.verify_chunks(index, &Vec::from_iter(items))
     }
 
     fn has_valid_signatures(

@@ -5,7 +5,9 @@ use blake3::hazmat::{Mode, merge_subtrees_non_root, merge_subtrees_root};
 use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
 use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter, OUT_LEN};
 
-use crate::{Digest, hash_bytes};
+use borsh::BorshSerialize;
+
+use crate::Digest;
 
 /// The number of inputs in one SIMD call; AVX-512 has this many lanes.
 pub const LANE_COUNT: usize = 16;
@@ -16,6 +18,10 @@ pub const CHUNK_END: u8 = 2;
 pub const PARENT: u8 = 4;
 pub const ROOT: u8 = 8;
 pub const KEYED_HASH: u8 = 16;
+
+/// The inputs that are buffered for one [`hash_each`] end with the one that reaches this length, so
+/// that they stay in the CPU cache.
+const GROUP_BYTES: usize = 128 << 10;
 
 /// The key of the unkeyed mode, from table 1.
 const IV: [u32; 8] = [
@@ -71,8 +77,40 @@ impl BlockRun {
     }
 }
 
-/// Returns [`hash_bytes`] of each of `inputs`, which may have any lengths.
+/// Returns [`hash_bytes`](crate::hash_bytes) of each of `inputs`, which may have any lengths.
 pub fn hash_each(inputs: &[&[u8]]) -> Vec<Digest> {
+    hash_inputs(None, inputs)
+}
+
+/// Returns [`hash_value`](crate::hash_value) of each of `values`.
+pub fn hash_values(domain: &str, values: impl Iterator<Item = impl BorshSerialize>) -> Vec<Digest> {
+    hash_items(None, values, |value, buffer| {
+        (domain, value).serialize(buffer).expect("a hashed value has a Borsh encoding");
+    })
+}
+
+/// Returns the hash, keyed if there is a `key`, of what `append_input` appends for each of `items`.
+pub(crate) fn hash_items<Item>(
+    key: Option<&[u8; 32]>,
+    items: impl Iterator<Item = Item>,
+    append_input: impl Fn(Item, &mut Vec<u8>),
+) -> Vec<Digest> {
+    let (mut items, mut digests) = (items.peekable(), Vec::new());
+    let (mut buffer, mut ranges) = (Vec::with_capacity(2 * GROUP_BYTES), Vec::new());
+    while let Some(item) = items.next() {
+        let start = buffer.len();
+        append_input(item, &mut buffer);
+        ranges.push(start..buffer.len());
+        if buffer.len() >= GROUP_BYTES || items.peek().is_none() {
+            let inputs = Vec::from_iter(ranges.drain(..).map(|range| &buffer[range]));
+            digests.extend(hash_inputs(key, &inputs));
+            buffer.clear();
+        }
+    }
+    digests
+}
+
+fn hash_inputs(key: Option<&[u8; 32]>, inputs: &[&[u8]]) -> Vec<Digest> {
     let is_batched =
         |input: &[u8]| inputs.len() >= 4 && (1..LANE_COUNT * CHUNK_LEN).contains(&input.len());
     let mut chunks = Vec::with_capacity(3 * inputs.len());
@@ -88,15 +126,16 @@ pub fn hash_each(inputs: &[&[u8]]) -> Vec<Digest> {
             chunks.push(InputChunk { run, bytes, end_flags, output_index: chunks.len() });
         }
     }
-    let chunk_outputs = hash_chunks(chunks);
+    let chunk_outputs = hash_chunks(key, chunks);
     let mut remaining_outputs = &chunk_outputs[..];
     let finish_input = |input: &&[u8]| {
         if !is_batched(input) {
-            return hash_bytes(input);
+            let hash = key.map_or_else(|| blake3::hash(input), |x| blake3::keyed_hash(x, input));
+            return Digest(hash.into());
         }
         let nodes;
         (nodes, remaining_outputs) = remaining_outputs.split_at(input.len().div_ceil(CHUNK_LEN));
-        Digest(merge_nodes(nodes, true))
+        Digest(merge_nodes(nodes, true, key.map_or(Mode::Hash, Mode::KeyedHash)))
     };
     inputs.iter().map(finish_input).collect()
 }
@@ -110,44 +149,46 @@ struct InputChunk<'a> {
 
 impl InputChunk<'_> {
     /// Continues from the chaining value after `run` with the partial last block, if there is one.
-    fn compress_tail(&self, chaining_value: [u8; OUT_LEN]) -> [u8; OUT_LEN] {
+    fn compress_tail(&self, chaining_value: [u8; OUT_LEN], mode_flags: u8) -> [u8; OUT_LEN] {
         let (whole_blocks, tail) = self.bytes.as_chunks::<BLOCK_LEN>();
         if tail.is_empty() {
             return chaining_value;
         }
         let (mut words, mut block) = (words_from_le_bytes_32(&chaining_value), [0; BLOCK_LEN]);
         block[..tail.len()].copy_from_slice(tail);
-        let flags = self.end_flags | if whole_blocks.is_empty() { CHUNK_START } else { 0 };
+        let flags =
+            mode_flags | self.end_flags | if whole_blocks.is_empty() { CHUNK_START } else { 0 };
         let counter = self.run.chunk_index.into();
         Platform::detect().compress_in_place(&mut words, &block, tail.len() as u8, counter, flags);
         le_bytes_from_words_32(&words)
     }
 }
 
-fn hash_chunks(mut chunks: Vec<InputChunk<'_>>) -> Vec<[u8; OUT_LEN]> {
+fn hash_chunks(key: Option<&[u8; 32]>, mut chunks: Vec<InputChunk<'_>>) -> Vec<[u8; OUT_LEN]> {
+    let (key, mode_flags) = key.map_or((IV, 0), |key| (words_from_le_bytes_32(key), KEYED_HASH));
     let (mut outputs, mut lane_outputs) = (vec![[0; OUT_LEN]; chunks.len()], Default::default());
     chunks.sort_unstable_by_key(|chunk| chunk.run);
     let groups = chunks.chunk_by(|left, right| left.run == right.run);
     for lanes in groups.flat_map(|group| group.chunks(LANE_COUNT)) {
         let inputs = lanes.iter().map(|chunk| chunk.bytes);
-        lanes[0].run.compress_lanes((&IV, 0), inputs, &mut lane_outputs);
+        lanes[0].run.compress_lanes((&key, mode_flags), inputs, &mut lane_outputs);
         for (chunk, chaining_value) in lanes.iter().zip(lane_outputs) {
-            outputs[chunk.output_index] = chunk.compress_tail(chaining_value);
+            outputs[chunk.output_index] = chunk.compress_tail(chaining_value, mode_flags);
         }
     }
     outputs
 }
 
 /// Returns the top node of the tree over the chunks' `nodes`.
-fn merge_nodes(nodes: &[[u8; OUT_LEN]], is_root: bool) -> [u8; OUT_LEN] {
+fn merge_nodes(nodes: &[[u8; OUT_LEN]], is_root: bool, mode: Mode) -> [u8; OUT_LEN] {
     if let [node] = nodes {
         return *node;
     }
     let (left, right) = nodes.split_at(nodes.len().next_power_of_two() / 2);
-    let (left, right) = (merge_nodes(left, false), merge_nodes(right, false));
+    let (left, right) = (merge_nodes(left, false, mode), merge_nodes(right, false, mode));
     match is_root {
-        true => merge_subtrees_root(&left, &right, Mode::Hash).into(),
-        false => merge_subtrees_non_root(&left, &right, Mode::Hash),
+        true => merge_subtrees_root(&left, &right, mode).into(),
+        false => merge_subtrees_non_root(&left, &right, mode),
     }
 }
 
@@ -156,6 +197,7 @@ mod tests {
     use rand::Rng;
 
     use super::*;
+    use crate::{hash_bytes, hash_value};
 
     #[test]
     fn hash_each_equals_the_library_for_all_lengths() {
@@ -167,6 +209,10 @@ mod tests {
             .collect();
         for batch in inputs.chunks(333).chain(inputs[..3000].chunks(5)) {
             assert!(hash_each(batch).into_iter().eq(batch.iter().map(|input| hash_bytes(input))));
+            let keyed = batch.iter().map(|x| Digest(blake3::keyed_hash(&[7; 32], x).into()));
+            assert!(hash_inputs(Some(&[7; 32]), batch).into_iter().eq(keyed));
+            let values = batch.iter().map(|input| hash_value("test", input));
+            assert!(hash_values("test", batch.iter()).into_iter().eq(values));
         }
     }
 }

@@ -33,6 +33,6 @@ mod validator_index;
 
 pub use error::CryptoError;
 pub use hash::{Digest, hash_bytes, hash_value};
-pub use hash_lanes::hash_each;
+pub use hash_lanes::{hash_each, hash_values};
 pub use short_hash::ShortHashKey;
 pub use validator_index::{ValidatorIndex, ValidatorIndexes};

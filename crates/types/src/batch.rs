@@ -89,8 +89,22 @@ pub struct HashedBatch {
 impl HashedBatch {
     /// Hashes `batch`. The digest covers the bundles' signatures too.
     pub fn new(network_id: &Digest, batch: Arc<Batch>) -> Self {
-        let bundle_digests: Vec<_> =
-            batch.bundles.iter().map(|bundle| bundle.compute_digest(network_id)).collect();
+        let digests = batch.bundles.iter().map(|bundle| bundle.compute_digest(network_id));
+        Self::from_bundle_digests(batch.clone(), digests.collect())
+    }
+
+    /// Returns [`Self::new`] for each of `batches`, using SIMD across all their bundles.
+    pub fn hash_batches(network_id: &Digest, batches: &[Arc<Batch>]) -> Vec<Self> {
+        let bundles = batches.iter().flat_map(|batch| &batch.bundles);
+        let mut digests = Bundle::compute_digests(network_id, bundles);
+        let hash_batch = |batch: &Arc<Batch>| {
+            let bundle_digests = digests.by_ref().take(batch.bundles.len()).collect();
+            Self::from_bundle_digests(batch.clone(), bundle_digests)
+        };
+        batches.iter().map(hash_batch).collect()
+    }
+
+    fn from_bundle_digests(batch: Arc<Batch>, bundle_digests: Vec<Digest>) -> Self {
         let signatures: Vec<_> = batch.bundles.iter().map(|bundle| &bundle.signature).collect();
         let content = (batch.name, &bundle_digests, signatures);
         let digest = match batch.clock {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{
     Digest,
     erasure::EncodedData,
-    hash_value,
+    hash_value, hash_values,
     signature::{PublicKey, Signature, SigningKey},
 };
 
@@ -14,6 +14,8 @@ use crate::{
     AccountId, Authority, Instruction, MAX_PAYLOAD_BYTES, Network, Operation, Recipients,
     TransferId,
 };
+
+const DIGEST_DOMAIN: &str = "pelham/bundle-v2";
 
 /// Instructions that one debtor signed, with a commitment to the chunks of their payloads.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -211,9 +213,8 @@ impl Bundle {
 
     /// Returns the message that the debtor signs, which also identifies the bundle.
     pub fn compute_digest(&self, network_id: &Digest) -> Digest {
-        if let Some(submitted_at_ms) = self.submitted_at_ms {
-            let prefix = (submitted_at_ms, self.recipients, self.debtor, &self.authority);
-            return hash_value("pelham/bundle-v2", &(network_id, prefix, Body(self)));
+        if let Some(content) = self.get_signed_content(network_id) {
+            return hash_value(DIGEST_DOMAIN, &content);
         }
         let digest = hash_value("pelham/bundle", &(network_id, self.debtor, Body(self)));
         let digest = self
@@ -222,6 +223,25 @@ impl Bundle {
         self.authority
             .as_ref()
             .map_or(digest, |x| hash_value("pelham/bundle-authority", &(digest, x)))
+    }
+
+    /// Returns [`Self::compute_digest`] of each of `bundles`, using SIMD across them.
+    pub(crate) fn compute_digests<'a>(
+        network_id: &Digest,
+        bundles: impl Iterator<Item = &'a Self> + Clone,
+    ) -> impl Iterator<Item = Digest> {
+        let contents = bundles.clone().filter_map(|bundle| bundle.get_signed_content(network_id));
+        let mut digests = hash_values(DIGEST_DOMAIN, contents).into_iter();
+        bundles.map(move |bundle| match bundle.is_legacy() {
+            true => bundle.compute_digest(network_id),
+            false => digests.next().expect("each bundle with a submission time has been hashed"),
+        })
+    }
+
+    /// Returns the value whose hash is the digest, unless the bundle is legacy.
+    fn get_signed_content(&self, network_id: &Digest) -> Option<impl BorshSerialize + use<'_>> {
+        let prefix = (self.submitted_at_ms?, self.recipients, self.debtor, &self.authority);
+        Some((*network_id, prefix, Body(self)))
     }
 
     /// Returns the value that precedes `envelope_lengths` and `instructions` in an encoding.

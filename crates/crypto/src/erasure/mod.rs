@@ -27,7 +27,9 @@ use self::interpolation::Interpolator;
 use crate::{CryptoError, Digest};
 use crate::{
     ValidatorIndex,
-    merkle::{MerkleTree, RangeProof, get_padded_length, hash_leaf, hash_spaced_leaves},
+    merkle::{
+        MerkleTree, RangeProof, compute_roots, get_padded_length, hash_leaf, hash_spaced_leaves,
+    },
 };
 
 const MAX_CHUNK_COUNT: usize = 1024;
@@ -171,6 +173,17 @@ impl ErasureCode {
         }
         let leaves = [hash_leaf(&chunk.data)];
         chunk.proof.compute_root(self.total_chunk_count, index.into(), &leaves) == Some(*root)
+    }
+
+    /// Returns [`Self::verify_chunk`] for each (root, data length, chunk) of `items`, using SIMD
+    /// across them.
+    pub fn verify_chunks(&self, index: u16, items: &[(&Digest, usize, &Chunk)]) -> Vec<bool> {
+        let leaves = Vec::from_iter(items.iter().map(|(.., chunk)| (&*chunk.data, &chunk.proof)));
+        let roots = compute_roots(self.total_chunk_count, index.into(), &leaves);
+        let is_valid = |(&(expected, data_length, chunk), root): (&(&Digest, _, &Chunk), _)| {
+            self.identify_coding(data_length, &chunk.data).is_some() && root == Some(*expected)
+        };
+        items.iter().zip(roots).map(is_valid).collect()
     }
 
     /// Returns the data under `root`. Skips repeated chunks and those that fail verification.

@@ -9,7 +9,9 @@ use blake3::platform::words_from_le_bytes_32;
 use blake3::{BLOCK_LEN, CHUNK_LEN, OUT_LEN};
 
 use crate::Digest;
-use crate::hash_lanes::{BlockRun, CHUNK_END, CHUNK_START, KEYED_HASH, LANE_COUNT, PARENT, ROOT};
+use crate::hash_lanes::{
+    BlockRun, CHUNK_END, CHUNK_START, KEYED_HASH, LANE_COUNT, PARENT, ROOT, hash_items,
+};
 
 const LEAF_KEY: &[u8; 32] = b"pelham merkle tree v1 leaf key..";
 const NODE_KEY: &[u8; 32] = b"pelham merkle tree v1 node key..";
@@ -42,6 +44,16 @@ pub fn hash_leaves(leaves: &[u8], leaf_length: usize) -> Vec<Digest> {
     hash_in_lanes(LEAF_KEY, get_padded_length(leaf_length), leaves, |leaf, input| {
         input[..leaf_length].copy_from_slice(leaf);
         input[leaf_length] = PADDING_MARKER;
+    })
+}
+
+/// Returns [`hash_leaf`] of each of `leaves`, which may have any lengths.
+pub(super) fn hash_each_leaf<'a>(leaves: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
+    hash_items(Some(LEAF_KEY), leaves, |leaf, buffer| {
+        let end = buffer.len() + get_padded_length(leaf.len());
+        buffer.extend_from_slice(leaf);
+        buffer.push(PADDING_MARKER);
+        buffer.resize(end, 0);
     })
 }
 

@@ -12,8 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::hashing::{get_padded_length, hash_spaced_leaves};
+use self::hashing::{hash_each_leaf, hash_level, hash_root};
 pub use self::hashing::{hash_leaf, hash_leaves};
-use self::hashing::{hash_level, hash_root};
 use crate::Digest;
 
 /// A tree that holds every node.
@@ -76,6 +76,34 @@ impl RangeProof {
     ) -> Option<Digest> {
         PartialTree::new(self, leaf_count, first_index, leaves).map(|tree| tree.root)
     }
+}
+
+/// Returns [`RangeProof::compute_root`] for each of `proven_leaves`, which are at `index` of
+/// different trees of `leaf_count` leaves. Their paths have one shape, so they share SIMD calls.
+pub(crate) fn compute_roots(
+    leaf_count: usize,
+    index: usize,
+    proven_leaves: &[(&[u8], &RangeProof)],
+) -> Vec<Option<Digest>> {
+    let mut nodes = hash_each_leaf(proven_leaves.iter().map(|(leaf, _)| *leaf));
+    let (mut node_index, mut width, mut sibling_count) = (index, leaf_count, 0);
+    while width > 1 {
+        if node_index ^ 1 < width {
+            let build_pair = |(node, (_, proof)): (Digest, &(_, &RangeProof))| {
+                let sibling = proof.siblings.get(sibling_count).copied().unwrap_or_default();
+                if node_index % 2 == 0 { [node, sibling] } else { [sibling, node] }
+            };
+            let pairs = Vec::from_iter(nodes.into_iter().zip(proven_leaves).map(build_pair));
+            nodes = hash_level(pairs.as_flattened());
+            sibling_count += 1;
+        }
+        (node_index, width) = (node_index / 2, width.div_ceil(2));
+    }
+    let compute_root = |(node, (_, proof)): (&Digest, &(_, &RangeProof))| {
+        (index < leaf_count && proof.siblings.len() == sibling_count)
+            .then(|| hash_root(node, leaf_count))
+    };
+    nodes.iter().zip(proven_leaves).map(compute_root).collect()
 }
 
 /// The part of a tree that a range proof determines. It proves any subrange without hashing.

@@ -136,3 +136,28 @@ fn compute_root_ignores_what_earlier_calls_left_in_its_buffer() {
         }
     }
 }
+
+#[test]
+fn verifying_many_chunks_equals_verifying_each() {
+    for (data_count, total_count) in [(1, 1), (2, 5), (2, 6), (24, 120)] {
+        let code = ErasureCode::new(data_count, total_count);
+        let lengths = Vec::from_iter((0..40).map(|step| step * step * 17 * data_count));
+        let encodings = Vec::from_iter(lengths.iter().map(|&length| code.encode(&vec![7; length])));
+        let roots = Vec::from_iter(encodings.iter().map(|encoded| encoded.get_root()));
+        for index in [0, total_count as u16 / 2, total_count as u16 - 1, total_count as u16] {
+            let mut chunks = Vec::from_iter(encodings.iter().map(|x| x.get_chunk(index)));
+            chunks[1].data = vec![1; chunks[1].data.len()].into();
+            chunks[2].proof.siblings.push(roots[0]);
+            chunks[3].proof.siblings.pop();
+            chunks[4].proof.siblings.reverse();
+            let mut items = Vec::from_iter((0..40).map(|x| (&roots[x], lengths[x], &chunks[x])));
+            (items[5].0, items[6].1) = (&roots[0], 0);
+            let verify_item =
+                |&(root, length, chunk)| code.verify_chunk(root, index, length, chunk);
+            let expected = Vec::from_iter(items.iter().map(verify_item));
+            assert_eq!(code.verify_chunks(index, &items), expected, "{index} of {total_count}");
+            assert_eq!(expected[7..], [usize::from(index) < total_count; 33]);
+            assert_eq!([1, 2, 5, 6].map(|position| expected[position]), [false; 4]);
+        }
+    }
+}
