@@ -25,6 +25,8 @@ pub(crate) struct Progress {
     pub unsent_readies: BTreeSet<BatchId>,
     /// The open names that are stored or available, and not settled.
     pub unsettled: BTreeSet<BatchName>,
+    /// Those of them that may have bundles.
+    pub unsettled_with_bundles: BTreeSet<BatchName>,
     pub missing: Vec<MissingBatch>,
     /// The batches with 2f + 1 READYs that clients have not been told of.
     pub unreported: Vec<BatchId>,
@@ -41,43 +43,74 @@ impl Progress {
             unsent_acks,
             unsent_readies,
             unsettled,
+            unsettled_with_bundles: BTreeSet::new(),
             missing,
             unreported,
             newly_guaranteed,
         }
     }
 
+    /// Updates the sets of unsettled names after a change of `slot`.
+    pub fn update_unsettled(&mut self, slot: &Slot, name: BatchName) {
+        let is_unsettled = !slot.is_settled
+            && (slot.is_stored || slot.versions.iter().any(|version| version.is_available));
+        for (names, is_member) in [
+            (&mut self.unsettled, is_unsettled),
+            (&mut self.unsettled_with_bundles, is_unsettled && slot.may_have_bundles()),
+        ] {
+            _ = if is_member { names.insert(name) } else { names.remove(&name) };
+        }
+    }
+
     pub fn add_ack(&mut self, slot: &mut Slot, sender: ValidatorIndex, id: BatchId) {
-        if !slot.ackers.insert(sender) {
-            return;
-        }
-        let index = slot.insert_version(id.digest);
-        let version = &mut slot.versions[index];
-        version.ackers.insert(sender);
-        if !version.is_available && self.thresholds.has_enough_acks(version.ackers) {
-            self.mark_available(slot, id.name, index);
-        }
-        if slot.unresolved_readies.contains(sender) {
-            self.count_ready(slot, sender, id.name, index);
+        if !slot.ackers.contains(sender) {
+            let index = slot.insert_version(id.digest);
+            self.count_ack(slot, sender, id.name, index);
         }
     }
 
     /// Adds `ack` if it is for the stored digest, or keeps it until a batch is stored.
-    pub fn add_short_ack(&mut self, slot: &mut Slot, name: BatchName, ack: ShortAck) {
-        match slot.stored {
-            Some(digest) if ack.key.hash_digest(&digest) == ack.hash => {
-                self.add_ack(slot, ack.sender, BatchId { name, digest });
-            }
-            None if slot.early_ackers.insert(ack.sender) => slot.early_acks.push(ack),
-            _ => {}
+    #[inline]
+    pub fn add_short_ack(&mut self, slot: &mut Slot, name: BatchName, ack: &ShortAck) {
+        if !slot.is_stored {
+            let early = slot.early_replies.get_or_insert_default();
+            early.acks.extend(early.ackers.insert(ack.sender).then_some(ack));
+        } else if ack.key.hash_digest(&slot.versions[0].digest) == ack.hash {
+            self.count_ack(slot, ack.sender, name, 0);
+        }
+    }
+
+    #[inline]
+    fn count_ack(
+        &mut self,
+        slot: &mut Slot,
+        sender: ValidatorIndex,
+        name: BatchName,
+        index: usize,
+    ) {
+        if !slot.ackers.insert(sender) {
+            return;
+        }
+        let version = &mut slot.versions[index];
+        version.ackers.insert(sender);
+        version.ack_count += 1;
+        if !version.is_available
+            && usize::from(version.ack_count) >= self.thresholds.ack_count
+            && self.thresholds.has_enough_acks(version.ackers)
+        {
+            self.mark_available(slot, name, index);
+        }
+        if slot.early_replies.as_ref().is_some_and(|early| early.ready_senders.contains(sender)) {
+            self.count_ready(slot, sender, name, index);
         }
     }
 
     /// Adds a READY for the digest of `sender`'s ACK, which it may have overtaken.
+    #[inline]
     pub fn add_compact_ready(&mut self, slot: &mut Slot, sender: ValidatorIndex, name: BatchName) {
         match slot.find_acked_version(sender) {
             Some(index) => self.count_ready(slot, sender, name, index),
-            None => _ = slot.unresolved_readies.insert(sender),
+            None => _ = slot.early_replies.get_or_insert_default().ready_senders.insert(sender),
         }
     }
 
@@ -90,6 +123,7 @@ impl Progress {
         }
     }
 
+    #[inline]
     fn count_ready(
         &mut self,
         slot: &mut Slot,
@@ -101,7 +135,8 @@ impl Progress {
         if !version.ready_senders.insert(sender) {
             return;
         }
-        let count = version.ready_senders.len();
+        version.ready_count += 1;
+        let count = usize::from(version.ready_count);
         if count == 2 * bounds.byzantine_count + 1 {
             version.is_guaranteed = true;
             let id = BatchId { name, digest: version.digest };
@@ -113,18 +148,17 @@ impl Progress {
         }
     }
 
+    #[cold]
     fn mark_available(&mut self, slot: &mut Slot, name: BatchName, index: usize) {
         let version = &mut slot.versions[index];
         version.is_available = true;
         let id = BatchId { name, digest: version.digest };
         self.unsent_readies.insert(id);
-        if slot.is_settled {
-            return;
-        }
-        self.unsettled.insert(name);
-        if slot.stored != Some(id.digest) {
-            self.missing
-                .push(MissingBatch { id, holders: version.ackers.unite(&version.ready_senders) });
+        let holders = version.ackers.unite(&version.ready_senders);
+        self.update_unsettled(slot, name);
+        let is_stored = slot.is_stored && index == 0;
+        if !is_stored && !slot.is_settled {
+            self.missing.push(MissingBatch { id, holders });
         }
     }
 }

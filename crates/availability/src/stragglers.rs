@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use pelham_types::{BatchId, FaultBounds, MemberSet};
+use pelham_types::{BatchId, FaultBounds, MemberSet, ValidatorIndex};
 
 use crate::slots::Slots;
 
@@ -36,9 +36,11 @@ impl Stragglers {
                 *overdue = overdue.unite(&everyone.subtract(&version.ready_senders));
             }
         }
-        let is_straggler = |index: &_| {
-            let authors = overdue_by_author.iter().filter(|overdue| overdue.contains(*index));
-            authors.count() >= bounds.get_unimpaired_quorum()
+        let mut author_counts = vec![0; bounds.validator_count];
+        let overdue_senders = overdue_by_author.iter().flat_map(MemberSet::iter);
+        overdue_senders.for_each(|sender| author_counts[usize::from(sender)] += 1);
+        let is_straggler = |sender: &ValidatorIndex| {
+            author_counts[usize::from(*sender)] >= bounds.get_unimpaired_quorum()
         };
         self.members = everyone.iter().filter(is_straggler).collect();
     }

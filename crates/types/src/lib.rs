@@ -43,6 +43,7 @@ mod proposed_action;
 mod receipt;
 mod recipients;
 pub mod record_ids;
+mod reply_encoding;
 mod rule_version;
 mod state;
 mod statement;

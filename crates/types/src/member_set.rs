@@ -13,6 +13,7 @@ impl MemberSet {
     pub const CAPACITY: usize = 256;
 
     /// Adds `member`, and returns whether it was absent.
+    #[inline]
     pub fn insert(&mut self, member: ValidatorIndex) -> bool {
         let was_absent = !self.contains(member);
         self.0[usize::from(member.0 / 64)] |= 1 << (member.0 % 64);
@@ -20,48 +21,59 @@ impl MemberSet {
     }
 
     /// Removes `member`.
+    #[inline]
     pub fn remove(&mut self, member: ValidatorIndex) {
         self.0[usize::from(member.0 / 64)] &= !(1 << (member.0 % 64));
     }
 
     /// Returns whether `member` is in the set.
+    #[inline]
     pub fn contains(&self, member: ValidatorIndex) -> bool {
         self.0.get(usize::from(member.0 / 64)).is_some_and(|word| word >> (member.0 % 64) & 1 == 1)
     }
 
     /// Returns the number of members.
+    #[inline]
     pub fn len(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
     /// Returns whether the set has no member.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0 == [0; 4]
     }
 
     /// Returns the members that are not in `other`.
+    #[inline]
     pub fn subtract(&self, other: &Self) -> Self {
         Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
     }
 
     /// Returns the members of either set.
+    #[inline]
     pub fn unite(&self, other: &Self) -> Self {
         Self(std::array::from_fn(|index| self.0[index] | other.0[index]))
     }
 
     /// Returns the members that are also in `other`.
+    #[inline]
     pub fn intersect(&self, other: &Self) -> Self {
         Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
     }
 
     /// Iterates in ascending order.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
-        self.0.into_iter().zip((0..).step_by(64)).flat_map(|(mut word, base): (u64, u16)| {
-            std::iter::from_fn(move || {
-                let bit = (word != 0).then(|| word.trailing_zeros() as u16)?;
-                word &= word - 1;
-                Some(ValidatorIndex(base + bit))
-            })
+        let (words, mut word_index, mut word) = (self.0, 0, self.0[0]);
+        std::iter::from_fn(move || {
+            while word == 0 {
+                word = *words.get(word_index + 1)?;
+                word_index += 1;
+            }
+            let bit = word.trailing_zeros() as usize;
+            word &= word - 1;
+            Some(ValidatorIndex((64 * word_index + bit) as u16))
         })
     }
 }
