@@ -13,7 +13,7 @@ use crate::{
 
 /// Bundles are verified before their sync is due once this many wait, which keeps each
 /// verification short while each signature check still covers many bundles.
-const EAGER_VERIFICATION_BUNDLES: usize = 64;
+const EAGER_VERIFICATION_BUNDLES: usize = 256;
 /// A batch waits for up to two syncs, which must fit well within its inclusion window.
 const MAX_SYNC_ROUNDS: u64 = 4;
 
@@ -21,6 +21,8 @@ const MAX_SYNC_ROUNDS: u64 = 4;
 pub(crate) struct BatchPipeline {
     pub log: BatchLog,
     timing: TimingPolicy,
+    /// When the first of the waiting batches was seen.
+    waiting_since_us: Option<u64>,
     /// When the waiting batches are verified and synced.
     due_us: Option<u64>,
     verification: Option<JobHandle<VerifiedBatches>>,
@@ -30,12 +32,18 @@ pub(crate) struct BatchPipeline {
     is_deferred: bool,
     /// The round in which the last sync started.
     sync_round: Round,
+    /// When the running verification or sync was due.
+    started_at_us: Option<u64>,
+    /// The recent maximum of the time from then to the end of the sync.
+    peak_latency_us: u64,
 }
 
 /// What one poll of the [`BatchPipeline`] reads and changes.
 pub(crate) struct PipelineContext<'a> {
     pub now_us: u64,
     pub round: Round,
+    /// No step is expected before this time, which may have passed.
+    pub next_step_us: u64,
     pub availability: &'a mut Availability,
     pub fetcher: &'a mut Fetcher,
     pub execution: &'a ExecutionQueue,
@@ -47,7 +55,19 @@ pub(crate) struct PipelineContext<'a> {
 impl BatchPipeline {
     pub fn new(log: BatchLog, timing: TimingPolicy) -> Self {
         let (due_us, verification, is_sync_due, is_deferred) = Default::default();
-        Self { log, timing, due_us, verification, is_sync_due, is_deferred, sync_round: 0 }
+        let (sync_round, started_at_us, peak_latency_us) = Default::default();
+        Self {
+            log,
+            timing,
+            waiting_since_us: None,
+            due_us,
+            verification,
+            is_sync_due,
+            is_deferred,
+            sync_round,
+            started_at_us,
+            peak_latency_us,
+        }
     }
 
     pub fn set_timing(&mut self, timing: TimingPolicy) {
@@ -79,6 +99,7 @@ impl BatchPipeline {
     /// A poll with frames to send defers that, but never twice in a row: with slow fsyncs all have some.
     pub fn poll_batches(&mut self, mut context: PipelineContext, output: &mut Output) {
         let PipelineContext { now_us, round, .. } = context;
+        self.measure_latency(now_us);
         self.is_deferred = !self.is_deferred && !output.transmissions.is_empty();
         if self.is_deferred {
             return;
@@ -93,8 +114,12 @@ impl BatchPipeline {
         }
         self.start_due_sync(round, output);
         let has_work = context.availability.has_unverified_batches() || self.log.is_sync_needed();
-        self.due_us = has_work.then(|| self.compute_sync_due_us(&context));
+        self.waiting_since_us = has_work.then(|| self.waiting_since_us.unwrap_or(now_us));
+        self.due_us = self.waiting_since_us.map(|since_us| self.compute_due_us(since_us, &context));
         let is_due = self.due_us.take_if(|due_us| now_us >= *due_us).is_some();
+        if is_due {
+            (self.waiting_since_us, self.started_at_us) = (None, Some(now_us));
+        }
         self.is_sync_due |= is_due;
         // A batch that has arrived is not fetched, so it must not wait either.
         let is_eager = context.availability.get_new_bundle_count() >= EAGER_VERIFICATION_BUNDLES
@@ -116,16 +141,27 @@ impl BatchPipeline {
         }
     }
 
-    /// A sync waits for the other batches of its round, unless the executor is waiting.
-    fn compute_sync_due_us(&self, context: &PipelineContext) -> u64 {
+    fn measure_latency(&mut self, now_us: u64) {
+        let is_finished = !self.is_sync_due && !self.log.is_syncing();
+        if let Some(started_at_us) = self.started_at_us.take_if(|_| is_finished) {
+            // One stall of the disk must not be remembered for long.
+            let latency_us = (now_us - started_at_us).min(self.timing.tick_us);
+            self.peak_latency_us = latency_us.max(self.peak_latency_us - self.peak_latency_us / 8);
+        }
+    }
+
+    /// A sync waits for other batches, unless the executor is waiting. ACKs leave with steps, so it
+    /// starts just in time for the next one. See `journal/cheap-batches.md`.
+    fn compute_due_us(&self, waiting_since_us: u64, context: &PipelineContext) -> u64 {
         if context.execution.is_waiting_for_sync(&self.log) {
             return context.now_us;
         }
-        let delay_us = match context.availability.has_unsettled_bundles() {
-            true => self.timing.batch_sync_delay_us,
-            false => self.timing.idle_sync_delay_us,
-        };
-        self.due_us.unwrap_or(u64::MAX).min(context.now_us + delay_us)
+        if !context.availability.has_unsettled_bundles() {
+            return waiting_since_us + self.timing.idle_sync_delay_us;
+        }
+        let delay_us = self.timing.batch_sync_delay_us;
+        let latest_start_us = context.next_step_us.saturating_sub(self.peak_latency_us + delay_us);
+        latest_start_us.max(waiting_since_us + delay_us)
     }
 
     /// Returns whether the running sync is so slow that batches would expire if rounds went on.

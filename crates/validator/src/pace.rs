@@ -163,7 +163,7 @@ impl Pace {
         self.execution_wait_end_us = 0;
     }
 
-    fn get_next_step_us(&self) -> u64 {
+    pub fn get_next_step_us(&self) -> u64 {
         self.epoch.next_step_us.max(self.execution_wait_end_us)
     }
 
