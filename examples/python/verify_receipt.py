@@ -186,6 +186,9 @@ def compute_network_id(genesis: JsonObject) -> bytes:
     if genesis["format_version"] == 2:
         element = genesis.get("id_element")
         data += bytes([1, ("UETR", "TxId", "EndToEndId").index(element)] if element else [0])
+        keys = genesis.get("encryption_keys", {})
+        pairs = sorted(decode_hex(key) + decode_hex(value) for key, value in keys.items())
+        data += struct.pack("<I", len(pairs)) + b"".join(pairs)
     return blake3(data).digest()
 
 
