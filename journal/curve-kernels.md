@@ -85,3 +85,39 @@ the identity and points outside G1. `library-arithmetic` removes them from a bui
 
 The kernels are now behind the feature `avx512-kernels`, and `library-arithmetic` is the default build. They have had no audit, and in a
 validator they decide whether a certificate is valid, which outweighs 8 ms of CPU time a round.
+
+## On by default again in 0.7.0
+
+Curve arithmetic is the largest cost of a round that no change of the frame path can remove, and dead code that only an option runs is not tested by use. The choice was to turn the kernels on or to delete them.
+
+**Evidence of correctness.** No outside party has audited them.
+
+| check | cases | mismatches |
+| --- | --- | --- |
+| field and group operations against `num-bigint`, `blst` and `curve25519-dalek`, with the bounds asserted | 1,000 times the usual: 12 million field operands, 300,000 pairing checks, 2 million encodings | 0 |
+| whole schemes in both backends: proofs must be equal byte for byte, and each verdict on a flipped bit too | 20,000 rings of 2 to 130, 20,000 signature batches, 10,000 committees | 0 |
+| 16 planted bugs in the kernels: a lost carry, a skipped validity test, a wrong exponent | the usual tests | 14 caught |
+
+The two that survived remove either half of the test for the identity after a multiplication by 8. In the subgroup of prime order each half implies the other, so they change no result.
+We did not use a coverage-guided fuzzer: the kernels have no branch on data, so coverage gives it nothing to follow.
+
+**Gain.** Milliseconds for each validator and round, at 120 validators and 5,000 transfers/s on 16 Xeon cores with IFMA. These are single runs on a busy machine.
+
+| thread | libraries | kernels |
+| --- | --- | --- |
+| prover | 3.9 | 1.6 |
+| certifier | 2.8 | 1.9 |
+| verifier | 4.4 | 2.9 |
+
+On a quiet EPYC machine without IFMA, three alternating runs showed no change, as expected: 24.3 to 25.6 cores before, and 24.4 to 24.9 after. The development tick no longer shortens with the kernels, because it shortened by 25% where they save 10%.
+
+**Processors without IFMA** keep about 13 ms of curve arithmetic in a round. We looked for savings that keep the formats, by counting terms, and built none:
+
+| idea | estimate | why not |
+| --- | --- | --- |
+| second differences of the key matrix, since each half of the masks sums to 0 | 100 terms in place of 121, of 218 in a proof: 0.3 ms | 1% of a round |
+| `C` from `A` and two terms | 20 terms fewer in the libraries | a second pass in the kernels costs more than it saves there |
+| tables for the fixed keys in the verifier | 40% of the additions | 1.4 MB of cold memory in each process |
+| no proof under a high own tag | almost the whole prover | CPU time would depend on the tag (I1) |
+| one ring proof for several rounds, with a short proof for each | 3 ms | a member's proposals become linkable |
+| a plain sum of shares as the notarization | 0.5 to 1.2 ms | it is no threshold signature, and [can be forged](forgeable-partial-certificates.md) at some sizes |

@@ -9,6 +9,7 @@
 //! | `stages` | the split of a transfer's latency |
 //! | `check` | the replay through an independent model, and the comparison of validators |
 //! | `session`, `record`, `report` | one machine's run, its mergeable result, and the figures |
+//! | `promises` | the verdict on each promise, from the figures |
 //! | `clock_sync`, `health` | the alignment of separate machines, and what each machine withheld |
 //! | `system` | namespace, firewall, link delay, capture and counters, on Linux |
 
@@ -26,6 +27,7 @@ mod leak;
 mod load;
 mod options;
 mod probe;
+mod promises;
 mod record;
 mod report;
 mod scratch;

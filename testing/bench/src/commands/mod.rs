@@ -1,6 +1,7 @@
 //! The subcommands.
 
 mod classify;
+mod main_job;
 mod node;
 mod prepare;
 mod report;
@@ -20,6 +21,8 @@ use crate::{
 pub enum Command {
     /// Start a cluster on this machine, load and attack it, check it, and report
     Run(Box<run::Arguments>),
+    /// Run 120 validators at peak load under the full attack, and print whether each promise held
+    MainJob(main_job::Arguments),
     /// Create the keys and the genesis for one validator on each of several machines
     Prepare(prepare::Arguments),
     /// Run one machine's validator, its share of the load and its part of the attack
@@ -47,6 +50,7 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Run(arguments) => return run::run_cluster(&arguments),
+            Self::MainJob(arguments) => return main_job::run_main_job(arguments),
             Self::Report(arguments) => return report::merge_results(&arguments),
             Self::Series(arguments) => return series::run_series(&arguments),
             Self::Table(arguments) => return table::print_table(&arguments),

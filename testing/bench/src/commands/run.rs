@@ -11,6 +11,7 @@ use super::print_report;
 use crate::{
     deployment::{Deployment, Placement, Variation},
     options::{OutputOptions, Scenario},
+    record::Record,
     scratch::ScratchDirectory,
     session::{Timeline, run_session},
     system::enter_network_namespace,
@@ -39,6 +40,10 @@ pub struct Arguments {
 }
 
 pub fn run_cluster(arguments: &Arguments) -> Result<ExitCode> {
+    print_report(&record_run(arguments)?, &arguments.output)
+}
+
+pub fn record_run(arguments: &Arguments) -> Result<Record> {
     let mut options = ClusterOptions::new(arguments.validators)?;
     // A user namespace can be entered only before the first thread is created.
     let placement =
@@ -56,8 +61,7 @@ pub fn run_cluster(arguments: &Arguments) -> Result<ExitCode> {
     let deployment = Deployment::open(&directory, placement, &arguments.scenario, variation)?;
     let drain_timeout_us = u64::from(arguments.drain_timeout) * 1_000_000;
     let timeline = Timeline { start_us: None, drain_timeout_us, linger_us: 0 };
-    let record = run_session(&arguments.scenario, deployment, timeline, scratch.get_path())?;
-    print_report(&record, &arguments.output)
+    run_session(&arguments.scenario, deployment, timeline, scratch.get_path())
 }
 
 fn choose_placement() -> Result<Placement> {

@@ -1,5 +1,6 @@
 //! Integration tests of `pelham-bench`.
 
 mod machines;
+mod main_job;
 mod run;
 mod support;
