@@ -16,7 +16,7 @@ use pelham_execution::Store;
 use pelham_flow::config::{ANNOUNCEMENT_LEASE_US, ReadTiming};
 use pelham_sync::PayloadLocation;
 use pelham_types::{
-    AccountId, BatchId, Bundle, HashedBatch, Instruction,
+    AccountId, BatchId, Bundle, HashedBatch, Instruction, Partition,
     client_protocol::{ServerMessage, split_payload_requests},
 };
 use tokio::{
@@ -26,8 +26,9 @@ use tokio::{
 
 use crate::{Recipient, session::Requester};
 
-/// A further subscription of the same member replaces its oldest.
-const MAX_SUBSCRIPTIONS_PER_MEMBER: usize = 4;
+/// A member's subscriptions have at most this many buckets in total: four copies of each payload. A
+/// further one replaces the oldest.
+const MAX_SUBSCRIBED_BUCKETS: u32 = 4 * Partition::BUCKET_COUNT;
 /// A creditor's payloads leave at once when they reach this size.
 const MAX_PENDING_BYTES: usize = 1 << 20;
 /// One for the payloads that are missing, and one for those that another replica fails to deliver.
@@ -61,6 +62,7 @@ struct Creditor {
 
 struct Subscriber {
     requester: Requester,
+    partition: Partition,
     leased_until: Option<Instant>,
     announcement_count: u64,
     /// The latest ones, oldest first.
@@ -75,18 +77,34 @@ struct Announcement {
 }
 
 impl PayloadPusher {
-    /// Pushes the payloads for `requester`'s member to it, until its connection closes.
-    pub fn add_subscriber(&self, requester: Requester) {
+    /// Pushes the payloads in `partition` for `requester`'s member to it, until its connection closes.
+    pub fn add_subscriber(&self, requester: Requester, partition: Partition) {
         let mut creditors = self.creditors.lock();
         let subscribers = &mut creditors.entry(requester.get_member()).or_default().subscribers;
-        subscribers.retain(|Subscriber { requester: other, .. }| {
-            other.is_connected() && !other.has_same_connection(&requester)
+        subscribers.retain(|subscriber| subscriber.requester.is_connected());
+        // Requests for the connection's earlier announcements may be on their way.
+        let index = subscribers.iter().position(|x| x.requester.has_same_connection(&requester));
+        let (leased_until, announcement_count, announcements) = (index
+            .map(|x| subscribers.remove(x)))
+        .map_or_else(Default::default, |x| (x.leased_until, x.announcement_count, x.announcements));
+        subscribers.push(Subscriber {
+            requester,
+            partition,
+            leased_until,
+            announcement_count,
+            announcements,
         });
-        if subscribers.len() == MAX_SUBSCRIPTIONS_PER_MEMBER {
+        while subscribers.iter().map(|x| x.partition.count_buckets()).sum::<u32>()
+            > MAX_SUBSCRIBED_BUCKETS
+        {
             subscribers.remove(0);
         }
-        let (leased_until, announcement_count, announcements) = Default::default();
-        subscribers.push(Subscriber { requester, leased_until, announcement_count, announcements });
+    }
+
+    /// Returns the partition to which `requester`'s connection has subscribed, or else the whole.
+    pub fn get_partition(&self, requester: &Requester) -> Partition {
+        find_subscriber(&mut self.creditors.lock(), requester)
+            .map_or(Partition::ALL, |x| x.partition)
     }
 
     /// Starts or extends the announcements to `requester`'s connection, if that has subscribed.
@@ -194,9 +212,13 @@ impl PayloadPusher {
                 subscriber.announcements.retain(|open| Some(open.expires_at) > now);
             }
             let Some(locations) = locations.get(member) else { continue };
-            for part in split_payload_requests(locations, |location| &location.instruction) {
-                let subscribers = creditor.subscribers.iter_mut().filter(|x| x.leased_until > now);
-                subscribers.for_each(|subscriber| subscriber.announce_payloads(part));
+            for subscriber in creditor.subscribers.iter_mut().filter(|x| x.leased_until > now) {
+                let is_selected =
+                    |x: &&PayloadLocation| subscriber.partition.contains_id(x.instruction.id);
+                let selected = Vec::from_iter(locations.iter().filter(is_selected).cloned());
+                for part in split_payload_requests(&selected, |location| &location.instruction) {
+                    subscriber.announce_payloads(part);
+                }
             }
         }
     }
@@ -213,9 +235,14 @@ fn find_subscriber<'a>(
 impl Creditor {
     fn flush_payloads(&mut self) {
         self.subscribers.retain(|subscriber| subscriber.requester.is_connected());
-        if std::mem::take(&mut self.pending_bytes) > 0 {
-            let message = ServerMessage::PushedPayloads(std::mem::take(&mut self.payloads));
-            self.subscribers.iter().rev().for_each(|x| x.send_optional_message(&message));
+        let payloads = std::mem::take(&mut self.payloads);
+        self.pending_bytes = 0;
+        for subscriber in self.subscribers.iter().rev() {
+            let selected = payloads.iter().filter(|(x, _)| subscriber.partition.contains_id(x.id));
+            let selected = Vec::from_iter(selected.cloned());
+            if !selected.is_empty() {
+                subscriber.send_optional_message(&ServerMessage::PushedPayloads(selected));
+            }
         }
     }
 }

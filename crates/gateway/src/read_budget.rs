@@ -4,20 +4,25 @@
 //! that repeated reads and scans of the history cannot delay them. That of payloads is separate,
 //! because any member can exhaust its share of entries with whole blocks. The validator's own
 //! member has one budget for all its reads. A member that exceeds its share is refused.
+//!
+//! The reader of each partition needs all of the member's entries, but only its own payloads.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use pelham_flow::config::{LIVE_READ_BUDGET, OTHER_READ_BUDGET, OWN_READ_BUDGET, REQUEST_COST_NS};
 use pelham_sync::{LIVE_HEIGHT_COUNT, Permit, Throttle};
 use pelham_types::{
-    AccountId, FaultBounds, Height, ValidatorIndex,
-    client_protocol::{ClientRequest, Cursor, Refusal},
+    AccountId, FaultBounds, Height, Partition, ValidatorIndex,
+    client_protocol::{ClientRequest, Cursor, MAX_PAGE_PAYLOADS, Refusal},
 };
 
 const RETRY_AFTER_MS: u32 = 200;
-/// The most live reads of payloads that are remembered for a member. Further ones are not live.
-const MAX_LIVE_RANGES: usize = 1024;
+/// The most payloads whose live reads are remembered for a member. Further ones are not live.
+const MAX_LIVE_PAYLOADS: usize = 1 << 17;
 /// A read of payloads that is not live pays this many times for each request to a holder, which
 /// leaves most of this validator's budget at the holders to the live reads. Those share requests.
 const SLICE_COST_FACTOR: u64 = 4;
@@ -30,12 +35,20 @@ enum ReadClass {
     Other,
 }
 
+/// A member, and the partition to which one of its connections has subscribed.
+type ReaderId = (AccountId, Partition);
+
 #[derive(Default)]
 struct LiveReads {
+    /// By the first bucket of the reader's partition.
+    streams: BTreeMap<u32, StreamProgress>,
+    payload_cursors: BTreeSet<Cursor>,
+}
+
+#[derive(Default)]
+struct StreamProgress {
     page_end: Cursor,
     header_height: Height,
-    /// Hedges arrive out of order.
-    payload_ranges: Vec<Range<Cursor>>,
 }
 
 pub(crate) struct ReadBudgets {
@@ -60,16 +73,16 @@ impl ReadBudgets {
         }
     }
 
-    /// Waits until `member` is within its share of the budget of `request`. `is_announced` if the
+    /// Waits until the member of `reader` is within its share of the budget of `request`. `is_announced` if the
     /// request names payloads of an open announcement.
     pub async fn admit_read(
         &self,
-        member: AccountId,
+        reader @ (member, _): ReaderId,
         request: &ClientRequest,
         is_announced: bool,
         certified_height: Height,
     ) -> Result<Permit, Refusal> {
-        let class = match self.classify_read(member, request, certified_height) {
+        let class = match self.classify_read(reader, request, certified_height) {
             ReadClass::Other if is_announced => ReadClass::LivePayloads,
             class => class,
         };
@@ -84,14 +97,15 @@ impl ReadBudgets {
 
     fn classify_read(
         &self,
-        member: AccountId,
+        (member, partition): ReaderId,
         request: &ClientRequest,
         certified_height: Height,
     ) -> ReadClass {
         let live_heights = certified_height.saturating_sub(LIVE_HEIGHT_COUNT)..=certified_height;
         let mut live_reads = self.live_reads.lock();
-        let LiveReads { page_end, header_height, payload_ranges } =
-            live_reads.entry(member).or_default();
+        let LiveReads { streams, payload_cursors } = live_reads.entry(member).or_default();
+        let StreamProgress { page_end, header_height } =
+            streams.entry(partition.get_first_bucket()).or_default();
         match request {
             _ if Some(member) == self.own_member => ReadClass::Own,
             ClientRequest::AccountEntries { from, .. }
@@ -106,27 +120,28 @@ impl ReadBudgets {
                 ReadClass::LiveEntries
             }
             ClientRequest::Payloads { cursors } => {
-                let Some((&start, last)) = cursors.iter().min().zip(cursors.iter().max()) else {
-                    return ReadClass::Other;
-                };
-                payload_ranges.retain(|range| range.end.height >= *live_heights.start());
-                if !(live_heights.contains(&start.height) && live_heights.contains(&last.height))
-                    || payload_ranges.len() == MAX_LIVE_RANGES
-                    || payload_ranges.iter().any(|range| range.start <= *last && start < range.end)
+                let oldest = Cursor { height: *live_heights.start(), position: 0 };
+                *payload_cursors = payload_cursors.split_off(&oldest);
+                let is_live =
+                    |x: &Cursor| live_heights.contains(&x.height) && !payload_cursors.contains(x);
+                if !(1..=MAX_PAGE_PAYLOADS).contains(&cursors.len())
+                    || payload_cursors.len() >= MAX_LIVE_PAYLOADS
+                    || !cursors.iter().all(is_live)
                 {
                     return ReadClass::Other;
                 }
-                payload_ranges.push(start..last.get_next());
+                payload_cursors.extend(cursors);
                 ReadClass::LivePayloads
             }
             _ => ReadClass::Other,
         }
     }
 
-    /// Records that `member` has read its entries up to `end`.
-    pub fn record_page(&self, member: AccountId, end: Cursor) {
+    /// Records that a reader has read its member's entries up to `end`.
+    pub fn record_page(&self, (member, partition): ReaderId, end: Cursor) {
         let mut live_reads = self.live_reads.lock();
-        let page_end = &mut live_reads.entry(member).or_default().page_end;
+        let streams = &mut live_reads.entry(member).or_default().streams;
+        let page_end = &mut streams.entry(partition.get_first_bucket()).or_default().page_end;
         *page_end = end.max(*page_end);
     }
 }
@@ -172,12 +187,15 @@ mod tests {
         ];
         for (step, (member, request, height, expected)) in steps.into_iter().enumerate() {
             assert_eq!(
-                budgets.classify_read(AccountId(member), &request, height),
+                budgets.classify_read((AccountId(member), Partition::ALL), &request, height),
                 expected,
                 "step {step}"
             );
             if expected == ReadClass::LiveEntries {
-                budgets.record_page(AccountId(member), Cursor { height: height + 1, position: 0 });
+                budgets.record_page(
+                    (AccountId(member), Partition::ALL),
+                    Cursor { height: height + 1, position: 0 },
+                );
             }
         }
     }
@@ -187,11 +205,29 @@ mod tests {
         let (budgets, member) =
             (ReadBudgets::new(FaultBounds::new(6, 1, 1).unwrap(), ValidatorIndex(0)), AccountId(1));
         let classes = [990, 995, 990, 995].map(|height| {
-            let class = budgets.classify_read(member, &request_entries(height), 1000);
-            budgets.record_page(member, Cursor { height: height + 5, position: 0 });
+            let class =
+                budgets.classify_read((member, Partition::ALL), &request_entries(height), 1000);
+            budgets
+                .record_page((member, Partition::ALL), Cursor { height: height + 5, position: 0 });
             class == ReadClass::LiveEntries
         });
         assert_eq!(classes, [true, true, false, false]);
+    }
+
+    #[test]
+    fn each_partition_reads_all_entries_and_its_own_payloads_live() {
+        let budgets = ReadBudgets::new(FaultBounds::new(6, 1, 1).unwrap(), ValidatorIndex(0));
+        let classify_reads = |index| {
+            let reader = (AccountId(1), Partition::new(index, 2).unwrap());
+            let cursors = [index, index + 2].map(|position| Cursor { height: 999, position });
+            let requests =
+                [request_entries(999), ClientRequest::Payloads { cursors: cursors.into() }];
+            let classes = requests.map(|request| budgets.classify_read(reader, &request, 1000));
+            budgets.record_page(reader, Cursor { height: 1000, position: 0 });
+            classes
+        };
+        let live = [ReadClass::LiveEntries, ReadClass::LivePayloads];
+        assert_eq!([0, 1, 0].map(classify_reads), [live, live, [ReadClass::Other; 2]]);
     }
 
     /// 33 members repeat a read of 1 MB without pause, while another follows the ledger at
@@ -209,7 +245,12 @@ mod tests {
             tokio::spawn(async move {
                 loop {
                     if let Ok(mut permit) = budgets
-                        .admit_read(AccountId(member), &request_entries(1), false, 1000)
+                        .admit_read(
+                            (AccountId(member), Partition::ALL),
+                            &request_entries(1),
+                            false,
+                            1000,
+                        )
                         .await
                     {
                         permit.charge_bytes(1_000_000);
@@ -220,8 +261,9 @@ mod tests {
         }
         for height in 1000..2200 {
             let started_at = Instant::now();
-            let permit =
-                budgets.admit_read(AccountId(1), &request_entries(height), false, height).await;
+            let permit = budgets
+                .admit_read((AccountId(1), Partition::ALL), &request_entries(height), false, height)
+                .await;
             permit.unwrap().charge_bytes(102_000);
             let lookup = ClientRequest::Lookup {
                 debtor: AccountId(1),
@@ -229,7 +271,7 @@ mod tests {
                 min_height: 0,
             };
             budgets
-                .admit_read(AccountId(1), &lookup, false, height)
+                .admit_read((AccountId(1), Partition::ALL), &lookup, false, height)
                 .await
                 .unwrap()
                 .charge_bytes(1000);
@@ -248,14 +290,15 @@ mod tests {
         for member in (87..120).map(AccountId) {
             for request in [&announced, &request_entries(1000)] {
                 budgets
-                    .admit_read(member, request, false, 1000)
+                    .admit_read((member, Partition::ALL), request, false, 1000)
                     .await
                     .unwrap()
                     .charge_bytes(1 << 24);
             }
         }
         for _ in 0..20 {
-            let permit = budgets.admit_read(AccountId(1), &announced, true, 1000).await;
+            let permit =
+                budgets.admit_read((AccountId(1), Partition::ALL), &announced, true, 1000).await;
             permit.unwrap().charge_bytes(700_000);
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         }

@@ -81,8 +81,9 @@ impl Gateway {
             _ => None,
         };
         let (is_announced, height) = (announced.is_some(), self.store.get_certified_height());
+        let reader = (quota_id, self.pusher.get_partition(requester));
         let mut permit =
-            self.read_budgets.admit_read(quota_id, &request, is_announced, height).await?;
+            self.read_budgets.admit_read(reader, &request, is_announced, height).await?;
         self.state.check_ready()?;
         let gateway = Arc::clone(self);
         let locations = match request {
@@ -105,7 +106,7 @@ impl Gateway {
                 let job = permit.run_job(move |permit| {
                     let response = gateway.execute_read(member, request)?;
                     if let Some(end) = response.get_page_end() {
-                        gateway.read_budgets.record_page(quota_id, end);
+                        gateway.read_budgets.record_page(reader, end);
                     }
                     permit.charge_bytes(borsh::object_length(&response).unwrap_or(0));
                     Ok(response)

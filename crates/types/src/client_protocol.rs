@@ -89,8 +89,8 @@ pub enum ClientRequest {
     /// multiple of [`HEADER_INTERVAL_MS`]. Before those, it sends each `Configuration` whose height is
     /// above `configuration_height`.
     SubscribeWithHeaders { configuration_height: Height },
-    /// Asks for `PushedPayloads` until the connection closes. There is no other answer.
-    SubscribePayloads,
+    /// Asks for the `PushedPayloads` of `partition` until the connection closes. There is no other answer.
+    SubscribePayloads { partition: crate::Partition },
     /// Returns the configuration at the highest certified height.
     Configuration { min_height: Height },
     /// Returns the entries of the client's member from `from` on. Answered by `AccountEntries` or,

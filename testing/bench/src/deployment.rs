@@ -23,7 +23,7 @@ use crate::{
     options::{PayloadLossOptions, Scenario},
     scratch::ScratchDirectory,
     system::{Capture, Firewall, Scope, Topology, find_interface},
-    workload::{OpeningBalance, Shard, build_default_balances, read_balances},
+    workload::{OpeningBalance, Shard, Split, build_default_balances, read_balances},
 };
 
 /// The exponent of a currency that only the balances file names.
@@ -167,10 +167,14 @@ impl Deployment {
         self.local.contains(ValidatorIndex::from_position(self.honest.len() - 1))
     }
 
+    pub fn count_machines(&self) -> usize {
+        self.addresses.len() / self.local.len()
+    }
+
     /// Returns this process's part of the load.
-    pub fn get_shard(&self) -> Shard {
+    pub fn get_shard(&self, split: &Arc<Split>) -> Shard {
         match self.placement {
-            Placement::Node(index) => Shard { index: index.into(), count: self.addresses.len() },
+            Placement::Node(index) => Shard(Some((index, Arc::clone(split)))),
             _ => Shard::WHOLE,
         }
     }

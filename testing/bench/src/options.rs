@@ -64,6 +64,9 @@ pub struct LoadOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     #[arg(default_value_if("interface", "iso20022", "65535"))]
     pub watchers: usize,
+    /// Give a bank one client or connector for each RATE transfers per second that it sends and receives
+    #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..))]
+    pub split_rate: Option<u32>,
     /// How the banks pay and read
     #[arg(long, value_name = "NAME", default_value = "library")]
     pub interface: Interface,

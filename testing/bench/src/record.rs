@@ -110,7 +110,9 @@ impl Record {
         self.load.merge_from(&other.load);
         self.flooding_bank_load.merge_from(&other.flooding_bank_load);
         self.stages.merge_from(&other.stages);
-        self.deliveries.extend(other.deliveries);
+        for (creditor, summary) in &other.deliveries {
+            self.deliveries.entry(*creditor).or_default().merge_from(summary);
+        }
         self.reads.merge_from(&other.reads);
         add_counts(&mut self.flood_counters, &other.flood_counters);
         add_counts(&mut self.client_counters, &other.client_counters);

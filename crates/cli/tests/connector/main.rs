@@ -21,6 +21,7 @@ mod lost_keys;
 mod messages;
 mod onboarding;
 mod output_files;
+mod partitions;
 mod process;
 mod read_costs;
 mod refusals;

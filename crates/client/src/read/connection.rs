@@ -186,7 +186,7 @@ async fn write_requests(
     let mut request_id = 0u64;
     while let Some((request, sender)) = requests.recv().await {
         request_id += 1;
-        let is_subscription = matches!(request, ClientRequest::SubscribePayloads);
+        let is_subscription = matches!(request, ClientRequest::SubscribePayloads { .. });
         if is_subscription || request_id.is_multiple_of(REQUEST_QUEUE_LENGTH as u64) {
             // A subscription replaces the previous one.
             let is_current = |waiter: &Waiter| match waiter.is_subscription {

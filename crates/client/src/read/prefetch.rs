@@ -17,11 +17,11 @@ use pelham_flow::{
     config::{ANNOUNCEMENT_LEASE_US, ANNOUNCER_COUNT, FAULT_MEMORY_US},
 };
 use pelham_types::{
-    Instruction, ValidatorIndex,
+    Instruction, Partition, ValidatorIndex,
     client_protocol::{ClientRequest, MAX_PAGE_PAYLOADS, ServerMessage},
 };
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     task::JoinSet,
     time::{Instant, MissedTickBehavior, interval, sleep, sleep_until},
 };
@@ -47,11 +47,19 @@ const MAX_HIT_COUNT: u64 = 16_384;
 pub(super) struct Prefetcher {
     pub cache: Mutex<PushCache>,
     pub arrival_signal: Notify,
-    subscription: Mutex<Weak<Subscription>>,
+    tasks: Mutex<Weak<PrefetchTasks>>,
+    /// The partition of each [`Subscription`].
+    partitions: watch::Sender<Vec<Partition>>,
 }
 
-/// Prefetching lasts while a stream holds this.
+/// The payloads of `partition` are prefetched while a stream holds this.
 pub(super) struct Subscription {
+    partition: Partition,
+    tasks: Arc<PrefetchTasks>,
+}
+
+/// What all subscriptions of a client share.
+struct PrefetchTasks {
     reader: Arc<Reader>,
     _tasks: JoinSet<()>,
 }
@@ -64,14 +72,24 @@ impl Prefetcher {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
+        self.tasks.reader.prefetcher.partitions.send_modify(|partitions| {
+            let index = partitions.iter().position(|partition| *partition == self.partition);
+            partitions.swap_remove(index.expect("each subscription has added its partition"));
+        });
+    }
+}
+
+impl Drop for PrefetchTasks {
+    fn drop(&mut self) {
         self.reader.prefetcher.cache.lock().clear_payloads();
     }
 }
 
 impl Reader {
-    pub(super) fn subscribe_to_payloads(self: &Arc<Self>) -> Arc<Subscription> {
-        let mut current = self.prefetcher.subscription.lock();
-        current.upgrade().unwrap_or_else(|| {
+    pub(super) fn subscribe_to_payloads(self: &Arc<Self>, partition: Partition) -> Subscription {
+        self.prefetcher.partitions.send_modify(|partitions| partitions.push(partition));
+        let mut current = self.prefetcher.tasks.lock();
+        let tasks = current.upgrade().unwrap_or_else(|| {
             let mut tasks = JoinSet::new();
             for (index, validator) in (0..).zip(self.replicas.rank_peers()) {
                 let delay =
@@ -79,10 +97,11 @@ impl Reader {
                 tasks.spawn(self.clone().keep_subscription(validator, delay));
             }
             tasks.spawn(self.clone().renew_leases());
-            let subscription = Arc::new(Subscription { reader: self.clone(), _tasks: tasks });
-            *current = Arc::downgrade(&subscription);
-            subscription
-        })
+            let tasks = Arc::new(PrefetchTasks { reader: self.clone(), _tasks: tasks });
+            *current = Arc::downgrade(&tasks);
+            tasks
+        });
+        Subscription { partition, tasks }
     }
 
     async fn keep_subscription(self: Arc<Self>, validator: ValidatorIndex, delay: Duration) {
@@ -108,12 +127,24 @@ impl Reader {
 
     /// Runs until the connection to `validator` fails.
     async fn receive_payloads(&self, validator: ValidatorIndex) -> Result<(), PushError> {
-        let mut messages =
-            self.connections.open_request(validator, ClientRequest::SubscribePayloads).await;
+        let mut partitions = self.prefetcher.partitions.subscribe();
+        let unite =
+            |partitions: &[Partition]| partitions.iter().fold(Partition::NONE, |x, y| x | *y);
+        let subscribe = |partition| {
+            self.connections.open_request(validator, ClientRequest::SubscribePayloads { partition })
+        };
+        let mut partition = unite(&partitions.borrow());
+        let mut messages = subscribe(partition).await;
         let mut reads = FuturesUnordered::new();
         loop {
             tokio::select! {
                 Some(result) = reads.next() => result?,
+                Ok(()) = partitions.changed() => {
+                    let united = unite(&partitions.borrow());
+                    if std::mem::replace(&mut partition, united) != united {
+                        messages = subscribe(united).await;
+                    }
+                }
                 message = messages.recv() => match message {
                     Some(Ok(ServerMessage::PushedPayloads(payloads))) => self.store_payloads(validator, payloads)?,
                     Some(Ok(ServerMessage::Announcement { sequence, instructions })) => {

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pelham_types::{
-    Entry,
+    Entry, Partition,
     client_protocol::{Cursor, PayloadResult},
 };
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
@@ -77,7 +77,8 @@ pub struct TransferStream {
     has_caught_up: bool,
     accepts_pushes: bool,
     include_records: bool,
-    subscription: Option<Arc<Subscription>>,
+    partition: Partition,
+    subscription: Option<Subscription>,
 }
 
 /// Entries whose payloads are being fetched.
@@ -105,6 +106,7 @@ impl TransferStream {
             filter: Box::new(|_| true),
             accepts_pushes: options.include_payloads,
             include_records: false,
+            partition: Partition::ALL,
             subscription: None,
         }
     }
@@ -112,6 +114,12 @@ impl TransferStream {
     /// Omits the transfers that `filter` rejects, and does not fetch their payloads.
     pub fn set_filter(&mut self, filter: impl Fn(&Entry) -> bool + Send + Sync + 'static) {
         self.filter = Box::new(filter);
+    }
+
+    /// Makes a new stream return only the transfers of `partition`, and download only their payloads.
+    /// Each partition needs a cursor of its own.
+    pub fn with_partition(self, partition: Partition) -> Self {
+        Self { partition, ..self }
     }
 
     /// Makes the outgoing entries of a new stream include the member's keys, slots and markers.
@@ -141,7 +149,8 @@ impl TransferStream {
         let called_at = Instant::now();
         let StreamOptions { include_payloads, read, .. } = self.options;
         if self.has_caught_up && self.accepts_pushes && read.validator.is_none() {
-            self.subscription.get_or_insert_with(|| self.reader.subscribe_to_payloads());
+            self.subscription
+                .get_or_insert_with(|| self.reader.subscribe_to_payloads(self.partition));
             self.window_bytes = self.window_bytes.max(LIVE_WINDOW_BYTES);
         }
         loop {
@@ -166,7 +175,10 @@ impl TransferStream {
             tracing::debug!(height = page.proof.header.height, page.is_full, "read a page");
             self.has_caught_up |= !page.is_full;
             self.next = page.next;
-            page.entries.retain(|entry| (self.filter)(entry.get_entry()));
+            let is_selected = |entry: &Entry| {
+                self.partition.contains_id(entry.instruction.id) && (self.filter)(entry)
+            };
+            page.entries.retain(|entry| is_selected(entry.get_entry()));
             let is_idle = page.entries.is_empty() && self.deliveries.is_empty();
             if is_idle || !include_payloads {
                 let build_transfer =

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent, TransferStream};
 use pelham_iso20022::{BankReferences, format_ledger_reference};
 use pelham_payments::{extract_references, settlement::is_delivered};
-use pelham_types::{Configuration, Entry, client_protocol::Cursor};
-use serde::{Deserialize, Serialize};
+use pelham_types::{Configuration, Entry, Partition, client_protocol::Cursor};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
@@ -64,6 +64,10 @@ pub(super) struct StreamQuery {
     /// Whether to include transfers that the ledger rejected, which moved no money.
     #[serde(default)]
     rejected: bool,
+    /// `INDEX/COUNT`, such as `0/4`: only that share of the transfers. Each needs a cursor of its own.
+    #[serde(default, deserialize_with = "parse_partition")]
+    #[param(value_type = Option<String>)]
+    partition: Partition,
     /// How long to wait for a transfer before returning only a cursor. The default is 5000.
     #[param(maximum = 60_000)]
     wait_ms: Option<u64>,
@@ -214,6 +218,10 @@ async fn find_start(service: &Service, query: &StreamQuery) -> Result<Cursor, Ap
     Ok(cursor)
 }
 
+fn parse_partition<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Partition, D::Error> {
+    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+}
+
 impl StreamQuery {
     fn is_from_latest(&self) -> bool {
         self.cursor.as_deref() == Some("latest")
@@ -256,12 +264,15 @@ impl IdleReaders {
 
 impl PageReader {
     fn new(service: Arc<Service>, query: StreamQuery, from: Cursor) -> Self {
-        let mut stream = service.client.stream_transfers(StreamOptions {
-            from,
-            include_outgoing: query.direction != Direction::Incoming,
-            include_payloads: query.needs_payloads(),
-            ..StreamOptions::default()
-        });
+        let mut stream = service
+            .client
+            .stream_transfers(StreamOptions {
+                from,
+                include_outgoing: query.direction != Direction::Incoming,
+                include_payloads: query.needs_payloads(),
+                ..StreamOptions::default()
+            })
+            .with_partition(query.partition);
         let StreamQuery { rejected, direction, .. } = query;
         let member = service.client.get_member();
         stream.set_filter(move |entry: &Entry| {

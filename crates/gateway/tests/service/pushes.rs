@@ -5,7 +5,7 @@ use std::time::Duration;
 use pelham_client::{PayloadResult, StreamOptions, Transfer};
 use pelham_execution::testing::EUR;
 use pelham_types::{
-    AccountId,
+    AccountId, Partition, TransferId,
     client_protocol::{ClientRequest, ServerMessage},
 };
 use tokio::time::{sleep, timeout};
@@ -19,7 +19,9 @@ async fn subscriber_gets_only_its_own_payloads_before_any_is_certified() {
     let mut subscribers = Vec::new();
     for creditor in [3, 4].map(AccountId) {
         let mut subscriber = fixture.connect_raw(creditor).await;
-        subscriber.send_request(ClientRequest::SubscribePayloads).await;
+        subscriber
+            .send_request(ClientRequest::SubscribePayloads { partition: Partition::ALL })
+            .await;
         // The response shows that the gateway has handled the subscription.
         subscriber.exchange_request(ClientRequest::Header { height: None, min_height: 0 }).await;
         subscribers.push((creditor, subscriber));
@@ -36,6 +38,34 @@ async fn subscriber_gets_only_its_own_payloads_before_any_is_certified() {
         };
         let [(instruction, payload)] = &payloads[..] else { panic!("{payloads:?}") };
         assert!(instruction.creditor == creditor && instruction.matches_payload(payload));
+    }
+}
+
+#[tokio::test]
+async fn each_of_eight_partitions_gets_only_its_own_payloads() {
+    let fixture = Fixture::start().await;
+    fixture.certify_block(Vec::new());
+    let mut subscribers = Vec::new();
+    for index in 0..8 {
+        let partition = Partition::new(index, 8).unwrap();
+        let mut subscriber = fixture.connect_raw(AccountId(3)).await;
+        subscriber.send_request(ClientRequest::SubscribePayloads { partition }).await;
+        subscriber.exchange_request(ClientRequest::Header { height: None, min_height: 0 }).await;
+        subscribers.push(subscriber);
+    }
+    let (debtor, ids) =
+        (fixture.create_client(AccountId(2)), (256..264).map(TransferId::from_u128));
+    for id in ids.clone() {
+        let transfer = Transfer::new(AccountId(3), EUR, 1).with_id(id).with_payload("invoice");
+        drop(debtor.try_submit(transfer).unwrap());
+    }
+    wait_until(|| fixture.gateway.get_metrics().accepted_transfer_count == 8).await;
+    fixture.seal_queued_bundles();
+    for (id, mut subscriber) in ids.zip(subscribers) {
+        let ServerMessage::PushedPayloads(payloads) = subscriber.read_message().await else {
+            panic!("the reader of {id} got another message");
+        };
+        assert_eq!(Vec::from_iter(payloads.iter().map(|(instruction, _)| instruction.id)), [id]);
     }
 }
 
@@ -61,7 +91,7 @@ async fn replica_announces_only_own_transfers_and_serves_each_announced_payload_
     let (mut creditor, mut other) =
         (fixture.connect_raw(AccountId(3)).await, fixture.connect_raw(AccountId(4)).await);
     for client in [&mut other, &mut creditor] {
-        client.send_request(ClientRequest::SubscribePayloads).await;
+        client.send_request(ClientRequest::SubscribePayloads { partition: Partition::ALL }).await;
         client.exchange_request(ClientRequest::SubscribeAnnouncements).await;
     }
     let payloads = make_batch_available(&fixture, AccountId(3));

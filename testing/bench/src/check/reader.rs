@@ -81,7 +81,7 @@ impl Checker<'_> {
             // Such a ledger cannot be backfilled.
             current.retain(|validator| !self.wiped.contains(*validator));
         }
-        let sample_count = TRANSFER_SAMPLE_COUNT.div_ceil(self.deployment.get_shard().count);
+        let sample_count = TRANSFER_SAMPLE_COUNT.div_ceil(self.deployment.count_machines());
         self.check_samples(
             self.answers,
             sample_count,

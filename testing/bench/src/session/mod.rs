@@ -45,7 +45,7 @@ use crate::{
     statistics::Counters,
     system::{Filter, Firewall, get_local_unix_us, get_time_until, get_unix_us},
     trends::Sampler,
-    workload::{Shard, Workload},
+    workload::{Shard, Split, Workload},
 };
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -111,20 +111,23 @@ pub fn run_session(
     let fsyncs = FsyncTable::open(&fsync_table_file)?;
     let runtime = build_runtime(scenario, &deployment)?;
     let _context = runtime.enter();
-    let workload = Arc::new(setup::build_workload(scenario, &deployment, deployment.get_shard())?);
     let creditors = Watchers::collect_creditors(deployment.addresses.len(), scenario.load.watchers);
     let whole_load = setup::build_workload(scenario, &deployment, Shard::WHOLE)?;
+    let counts = (deployment.addresses.len(), deployment.honest.len());
+    let split = Arc::new(Split::new(&whole_load, counts, scenario.load.split_rate));
+    let shard = deployment.get_shard(&split);
+    let workload = Arc::new(setup::build_workload(scenario, &deployment, shard)?);
     setup::check_message_lengths(scenario, &workload)?;
     let flood = Flood::new(scenario, &deployment)?;
-    let watchers =
-        Watchers::new(creditors.intersect(&deployment.local), flood.excluded_banks, &whole_load);
     let read_script = |path: &Path| Script::read(path, deployment.addresses.len());
     let script =
         scenario.attack.faults.as_deref().map(read_script).transpose()?.unwrap_or_default();
     let probe_path = directory.join("probes.fifo");
     let create_attack = || Attack::new(scenario, &deployment, listen_for_events(&probe_path)?);
     let attack = scenario.attack.needs_probes().then(create_attack).transpose()?;
-    let clients = Arc::new(Clients::create(&deployment, &scenario.load)?);
+    let clients = Arc::new(Clients::create(&deployment, &scenario.load, &split)?);
+    let watchers =
+        Watchers::new(clients.list_partitions(creditors), flood.excluded_banks, &whole_load);
     let fleet = Mutex::new(setup::start_fleet(
         scenario,
         &deployment,
@@ -155,8 +158,10 @@ pub fn run_session(
 
 impl Session<'_> {
     fn run_phases(&self, attack: Option<Attack>, watchers: Watchers) -> Result<Record> {
-        let (load, launched_at_ms) =
-            (Load::new(self.workload.clone(), self.scenario.load.shed), get_unix_us() / 1000);
+        let (load, launched_at_ms) = (
+            Load::new(self.workload.clone(), &self.clients, self.scenario.load.shed),
+            get_unix_us() / 1000,
+        );
         let mut operation_heights = Vec::new();
         let start_us = self.prepare_cluster(&mut operation_heights)?;
         let Measurement {
@@ -354,7 +359,7 @@ impl Session<'_> {
     fn start_readers(&self, start_us: u64) -> Readers {
         let mut readers = Readers::default();
         let rate =
-            f64::from(self.scenario.load.lookup_rate) / self.deployment.get_shard().count as f64;
+            f64::from(self.scenario.load.lookup_rate) / self.deployment.count_machines() as f64;
         readers.start_lookups(self.clients.clone(), self.workload.clone(), rate, start_us);
         readers
     }

@@ -3,9 +3,11 @@
 //! The skew is that of a retail payment system. Member 0 sends 27% of the transfers, members 0 to
 //! 9 send 70%, and member n / 2 receives 40%.
 
-use pelham_types::{AccountId, CurrencyCode, TransferId};
+use std::sync::Arc;
 
-use super::{Submission, random::SplitMix};
+use pelham_types::{AccountId, CurrencyCode, TransferId, ValidatorIndex};
+
+use super::{Split, Submission, random::SplitMix};
 
 /// The first member of each group of debtors, and the group's share. Zipf's law applies within it.
 const DEBTOR_GROUPS: [(usize, f64); 3] = [(0, 0.27), (1, 0.43), (10, 0.30)];
@@ -38,12 +40,9 @@ pub struct LoadShape {
     pub repeat_from: Option<u32>,
 }
 
-/// One of `count` parts of a load: the transfers of the debtors that are `index` modulo `count`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shard {
-    pub index: usize,
-    pub count: usize,
-}
+/// The transfers that one machine submits under a split, or else all.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shard(pub Option<(ValidatorIndex, Arc<Split>)>);
 
 /// One shard of the generated load.
 pub struct GeneratedLoad {
@@ -58,10 +57,16 @@ pub struct GeneratedLoad {
 }
 
 impl Shard {
-    pub const WHOLE: Self = Self { index: 0, count: 1 };
+    pub const WHOLE: Self = Self(None);
 
-    pub fn contains_debtor(self, debtor: AccountId) -> bool {
-        usize::from(debtor) % self.count == self.index
+    pub fn contains_transfer(&self, debtor: AccountId, id: TransferId) -> bool {
+        self.0.as_ref().is_none_or(|(machine, split)| split.find_host(debtor, id) == *machine)
+    }
+
+    fn contains_debtor(&self, debtor: AccountId) -> bool {
+        self.0.as_ref().is_none_or(|(machine, split)| {
+            split.iter_parts().any(|(member, _, host)| (member, host) == (debtor, *machine))
+        })
     }
 }
 
@@ -90,10 +95,12 @@ impl GeneratedLoad {
     ) -> Self {
         let cumulative_shares = compute_cumulative_shares(member_count);
         let whole = Self { shape, seed, shard, sequences: None, currencies, cumulative_shares };
-        let is_in_shard =
-            |index: &u32| shard.contains_debtor(whole.generate_submission(*index as usize).debtor);
+        let is_in_shard = |index: &u32| {
+            let Submission { debtor, id, .. } = whole.generate_submission(*index as usize);
+            whole.shard.contains_transfer(debtor, id)
+        };
         let all = 0..whole.get_submission_count() as u32;
-        let sequences = (shard != Shard::WHOLE).then(|| all.filter(is_in_shard).collect());
+        let sequences = (whole.shard != Shard::WHOLE).then(|| all.filter(is_in_shard).collect());
         Self { sequences, ..whole }
     }
 
@@ -205,6 +212,12 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::workload::Workload;
+
+    fn build_split(max_rate: Option<u32>) -> Arc<Split> {
+        let whole_load = Workload::Generated(build_load(Shard::WHOLE, true));
+        Split::new(&whole_load, (120, 87), max_rate).into()
+    }
 
     fn build_load(shard: Shard, random_ids: bool) -> GeneratedLoad {
         let shape = LoadShape {
@@ -225,14 +238,20 @@ mod tests {
 
     #[test]
     fn shards_add_up_to_the_skewed_load() {
-        for (count, random_ids) in [(1, false), (120, true)] {
-            let mut all = Vec::new();
+        for (count, max_rate) in [(1, None), (120, None), (120, Some(3000))] {
+            let (mut all, split) = (Vec::new(), build_split(max_rate));
             for index in 0..count {
-                let load = build_load(Shard { index, count }, random_ids);
+                let machine = (ValidatorIndex::from_position(index), Arc::clone(&split));
+                let load = build_load(Shard((count > 1).then_some(machine)), count > 1);
                 let (submissions, debtors) = (list_submissions(&load), load.list_debtors());
                 assert!(submissions.is_sorted_by_key(|submission| submission.submit_at_us));
                 assert!(submissions.iter().all(|submission| debtors.contains(&submission.debtor)));
-                assert!(count == 1 || debtors == [AccountId(index as u16)]);
+                match max_rate {
+                    None => assert!(count == 1 || debtors == [AccountId(index as u16)]),
+                    Some(rate) => {
+                        assert!(submissions.len() <= 2 * rate as usize, "machine {index}")
+                    }
+                }
                 all.extend(submissions);
             }
             let compute_percent = |filter: fn(&&Submission) -> bool| {
@@ -249,11 +268,11 @@ mod tests {
 
     #[test]
     fn retries_repeat_early_submissions_of_their_shard_at_their_own_rate() {
-        let shard = Shard { index: 0, count: 120 };
+        let shard = Shard(Some((ValidatorIndex(0), build_split(None))));
         let shape = LoadShape {
             repeat_rate: 60_000,
             repeat_from: Some(1),
-            ..build_load(shard, true).shape
+            ..build_load(shard.clone(), true).shape
         };
         let load = GeneratedLoad::new(shape, 1, shard, 120, vec![CurrencyCode(*b"EUR")]);
         let (submissions, mut retry_count) = (list_submissions(&load), 0);

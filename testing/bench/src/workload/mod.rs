@@ -7,6 +7,7 @@
 mod balances;
 mod generated;
 mod random;
+mod split;
 mod trace;
 
 use std::path::Path;
@@ -17,6 +18,7 @@ use serde::de::DeserializeOwned;
 
 pub use balances::{OpeningBalance, build_default_balances, read_balances};
 pub use generated::{GeneratedLoad, LoadShape, Shard};
+pub use split::Split;
 pub use trace::Trace;
 
 /// One request to settle a transfer.

@@ -36,7 +36,7 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// Reads the rows of `shard`. All rows of one debtor belong to the same shard.
+    /// Reads the rows of `shard`. All rows with one transfer ID belong to the same shard.
     pub fn read(path: &Path, member_count: usize, shard: Shard) -> Result<Self> {
         let csv_rows: Vec<CsvRow> = read_csv(path)?;
         for (line, row) in (2..).zip(&csv_rows) {
@@ -45,8 +45,8 @@ impl Trace {
         }
         let duration_us = csv_rows.iter().map(|row| row.submit_at_us + 1).max().unwrap_or(1);
         let mut rows: Vec<_> = (csv_rows.into_iter())
-            .filter(|row| shard.contains_debtor(row.debtor))
             .map(CsvRow::into_trace_row)
+            .filter(|row| shard.contains_transfer(row.submission.debtor, row.submission.id))
             .collect();
         rows.sort_by_key(|row| row.submission.submit_at_us);
         let mut first_indexes = HashMap::new();

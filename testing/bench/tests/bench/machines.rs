@@ -21,7 +21,7 @@ fn results_of_separate_nodes_merge_into_one_report() {
         format!("prepare --cluster cluster --round-trip-ms 1 --hosts {}", hosts.join(","));
     assert!(run_command(&arguments).status.success());
 
-    let cases = "# Two cases.\nfirst --attacker alternate --silence-by pause\nsecond --rate 100 --interface iso20022 --committee-change 0";
+    let cases = "# Two cases.\nfirst --attacker alternate --silence-by pause\nsecond --rate 100 --interface iso20022 --split-rate 25 --committee-change 0";
     fs::write(directory.path().join("cases"), cases).unwrap();
     let start_at_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() + 6000;
     let spawn_node = |index| {

@@ -14,7 +14,7 @@ use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent}
 use pelham_iso20022::BankReferences;
 use pelham_payments::{HeightTracker, extract_references};
 use pelham_types::{
-    Height,
+    Height, Partition,
     client_protocol::{Cursor, PayloadResult},
 };
 use serde::Serialize;
@@ -43,6 +43,9 @@ pub struct Arguments {
     /// Omit outgoing transfers.
     #[arg(long)]
     incoming: bool,
+    /// Show only this share of the transfers, such as 0/4.
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    partition: Partition,
     /// Save each payload in this directory, as HEIGHT-POSITION.
     #[arg(long, value_name = "DIR")]
     payload_directory: Option<PathBuf>,
@@ -149,12 +152,15 @@ async fn queue_transfers(
     from: Cursor,
     queue: &JobQueue,
 ) -> anyhow::Result<()> {
-    let mut stream = session.client.stream_transfers(StreamOptions {
-        from,
-        include_outgoing: !arguments.incoming,
-        include_payloads: !arguments.no_references,
-        read: arguments.read.to_options(),
-    });
+    let mut stream = session
+        .client
+        .stream_transfers(StreamOptions {
+            from,
+            include_outgoing: !arguments.incoming,
+            include_payloads: !arguments.no_references,
+            read: arguments.read.to_options(),
+        })
+        .with_partition(arguments.partition);
     let mut remaining_count = arguments.count.unwrap_or(usize::MAX);
     while remaining_count > 0 {
         let cursor = stream.get_cursor();

@@ -22,7 +22,7 @@ use pelham_connector::http::{
     DEFAULT_MAX_PENDING_TRANSFERS, Scopes, Server, ServerOptions, TokenFile,
 };
 use pelham_payments::Settler;
-use pelham_types::{AccountId, IdElement, IdElements, Outcome, TransferId};
+use pelham_types::{AccountId, IdElement, IdElements, Outcome, Partition, TransferId};
 use serde::Deserialize;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
@@ -191,13 +191,16 @@ impl Connector {
         Ok(Some((entry.get_cursor(), verdict)))
     }
 
-    /// Follows the event stream from the first block, and passes the debtor and the `UETR` of each
+    /// Follows the event stream of `partition` from the first block, and passes the debtor and the `UETR` of each
     /// message to `on_delivery`.
     pub async fn stream_messages(
         &self,
+        partition: Partition,
         mut on_delivery: impl FnMut(AccountId, TransferId),
     ) -> Result<()> {
-        let path = "/v1/stream?direction=incoming&payloads=true&rejected=true";
+        let path = &format!(
+            "/v1/stream?direction=incoming&payloads=true&rejected=true&partition={partition}"
+        );
         let response = self.http.open_stream(path).await?;
         ensure!(response.status().is_success(), "the connector answered {}", response.status());
         let (mut body, mut buffer) = (response.into_body(), Vec::new());
