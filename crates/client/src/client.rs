@@ -316,6 +316,12 @@ impl Client {
         result.map_err(|_| ReadError::Timeout { timeout, cause: cause.into() })?.copied()
     }
 
+    /// Fails while a new transfer would wait or be refused. It takes no lock, so call it before any
+    /// work is spent on a request, and pass all transfers of an accepted one to [`Self::submit`].
+    pub fn check_capacity(&self) -> Result<(), crate::Overload> {
+        self.submitter.check_capacity()
+    }
+
     /// Like [`Self::submit`], but fails with [`SubmitError::Overloaded`] instead of waiting.
     pub fn try_submit(&self, transfer: Transfer) -> Result<PendingTransfer, SubmitError> {
         let (sender, receiver) = oneshot::channel();

@@ -65,7 +65,7 @@ pub use read::{
     TransferStream,
 };
 pub use routing::Statistics;
-pub use submission::get_key_retirement_time;
+pub use submission::{Overload, get_key_retirement_time};
 pub use transfer::{
     MarkerSet, PendingTransfer, Reference, ResultHandler, Slot, Transfer, TransferResult,
 };

@@ -22,10 +22,9 @@ pub(crate) const MIN_ROUND_MS: u64 = 50;
 /// The cost of a bundle is its weight, but at least this for each transfer: what one of 2 KB weighs at
 /// the peak load, with its part of the signatures. One without a payload takes as long to execute.
 pub(crate) const MIN_COST_PER_TRANSFER: u64 = 3;
-/// The cost that a member without a rate limit can always send: 10,000 transfers a second, where the
+/// The cost per second that a member without a rate limit can always send: 10,000 transfers, where the
 /// largest bank sends 8,100 at the peak.
-pub(crate) const DEFAULT_DEBTOR_RATE: crate::Rate =
-    crate::Rate { per_second: 30_000, burst: 30_000 };
+pub(crate) const DEFAULT_DEBTOR_RATE: u64 = 30_000;
 /// It can send more while the uncertified cost is below what the network certifies in this many
 /// configured rounds. A flood raises the mean time to a certificate to that, and the longest to over three times that.
 pub(crate) const WINDOW_ROUNDS: u64 = 10;
@@ -73,17 +72,28 @@ pub const EXTENSION_INTERVAL_US: u64 = 50_000;
 /// The time after such a report for which the request is not repeated.
 pub const TIMEOUT_EXTENSION_US: u64 = 5 * EXTENSION_INTERVAL_US;
 
-/// Returns the weight of a client's late and refused bundles at which it takes no more transfers: an
+/// The unanswered transfers that all clients together may have whatever the latency: the peak load
+/// for the promised 2 s, and a reserve.
+pub(crate) const RATED_PENDING_TRANSFERS: f64 = 64_000.0;
+/// Validators that cannot carry the peak load get at most this multiple of the target latency.
+pub(crate) const MAX_RATED_LATENCY_FACTOR: f64 = 2.5;
+/// The further transfers that a client takes while receipts are prompt: 2 s of the largest bank, which
+/// thus needs no history.
+pub(crate) const BURST_TRANSFERS: f64 = 16_384.0;
+/// Every client may have this many more, which moves the clients' windows toward equal sizes.
+pub(crate) const MIN_WINDOW_TRANSFERS: f64 = 128.0;
+
+/// Returns the mean latency of an overloaded client: 22 steps, where a healthy transfer takes about 8.
+/// The slowest take up to half as long again.
+pub fn get_target_latency_ms(timing: pelham_types::Timing) -> u64 {
+    (22 * (timing.tick_ms + timing.round_trip_ms / 2)).max(1200)
+}
+
+/// Returns the weight of bundles without a gateway at which a client takes no more transfers: an
 /// eighth of a second of its load, and at least about 1,200 transfers of 2 KB. A few faulty gateways
 /// do not cause that much, and a small member never has it.
 pub fn get_max_backlog_weight(weight_per_second: f64) -> u64 {
     (weight_per_second as u64 / 8).max(2560)
-}
-
-/// Returns the age at which a bundle is late: 28 steps, where a healthy one takes about 8, and
-/// more than almost every bundle takes under full attack.
-pub fn get_late_ms(timing: pelham_types::Timing) -> u64 {
-    (28 * (timing.tick_ms + timing.round_trip_ms / 2)).max(1500)
 }
 
 /// Returns the time by which two healthy gateways may differ in seeing one bundle or batch.

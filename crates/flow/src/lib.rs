@@ -5,24 +5,25 @@
 
 #![forbid(unsafe_code)]
 
+mod admission_window;
 mod author_limit;
 pub mod config;
 mod copy_budget;
-mod default_limit;
+mod debtor_limit;
 mod download_window;
-mod fair_share;
 mod hedged_fetch;
+mod network_window;
 mod peer_ranking;
 mod saturation;
 mod shared_budget;
 mod stall_window;
 mod token_bucket;
 
+pub use admission_window::AdmissionWindow;
 pub use author_limit::AuthorLimit;
 pub use copy_budget::{CopyBudget, CopyVerdict};
-pub use default_limit::{DefaultLimit, compute_bundle_cost};
+pub use debtor_limit::{BundleEffect, BundleLoad, DebtorLimit};
 pub use download_window::{DownloadWindow, SendMark};
-pub use fair_share::{BundleEffect, DebtorShares};
 pub use hedged_fetch::{HedgedFetch, Redundancy};
 pub use peer_ranking::{PeerRanking, Verdict};
 pub use saturation::{ConnectionId, Progress, SaturationDetector};

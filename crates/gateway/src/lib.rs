@@ -74,6 +74,8 @@ pub trait BundleSink: Send + Sync {
     fn withdraw_bundle(&self, digest: &Digest);
     /// Returns whether the validator has caught up, so that it may answer clients.
     fn is_ready(&self) -> bool;
+    /// Returns the validator's current tick, which can exceed the configured one.
+    fn get_tick_ms(&self) -> u64;
 }
 
 /// Returns the delay of a message to a client, or `None` to drop it. For fault tests.

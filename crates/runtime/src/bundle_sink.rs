@@ -13,15 +13,16 @@ pub(crate) struct QueueSink {
     pub bundles: Arc<Mutex<BundleInbox>>,
     pub inbox: Arc<Inbox>,
     pub shared_status: Arc<SharedStatus>,
-    /// About one round, after which the next batch has made room.
+    /// The shortest round, after which the next batch may have made room.
     pub retry_after_ms: u32,
 }
 
 impl QueueSink {
     fn refuse_unless(&self, has_capacity: bool) -> Result<(), Refusal> {
-        has_capacity
-            .then_some(())
-            .ok_or(Refusal::Overloaded { retry_after_ms: self.retry_after_ms })
+        has_capacity.then_some(()).ok_or_else(|| {
+            let retry_after_ms = self.retry_after_ms.max(2 * self.get_tick_ms() as u32);
+            Refusal::Overloaded { retry_after_ms }
+        })
     }
 }
 
@@ -51,6 +52,10 @@ impl BundleSink for QueueSink {
 
     fn withdraw_bundle(&self, digest: &Digest) {
         self.bundles.lock().withdraw_bundle(digest);
+    }
+
+    fn get_tick_ms(&self) -> u64 {
+        self.shared_status.get_tick_ms()
     }
 
     fn is_ready(&self) -> bool {

@@ -223,6 +223,8 @@ pub enum ServerMessage {
     Received,
     /// Answers `Clock`.
     Clock { time_ms: u64 },
+    /// Tells a subscriber the validator's tick whenever that changes. It starts at the configured one.
+    Tick { tick_ms: u64 },
 }
 
 impl ServerMessage {

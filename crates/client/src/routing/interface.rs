@@ -22,6 +22,8 @@ pub struct RouterConfig {
 pub enum GatewayEvent {
     /// The gateway has reached `certified_height`, and serves clients if `is_ready`.
     Heartbeat { certified_height: Height, is_ready: bool },
+    /// The gateway's validator has this tick now.
+    Tick { tick_ms: u64 },
     /// The gateway has acknowledged its oldest unacknowledged `Submit`.
     Received,
     /// The connection's `Submit` with this index, from 0, was not sent because its bundle was finished.
@@ -87,6 +89,7 @@ impl GatewayEvent {
             ServerMessage::Heartbeat { certified_height, is_ready } => {
                 Self::Heartbeat { certified_height, is_ready }
             }
+            ServerMessage::Tick { tick_ms } => Self::Tick { tick_ms },
             ServerMessage::Received => Self::Received,
             ServerMessage::BundleRequest => Self::BundleRequest(bundle),
             ServerMessage::Refused(Refusal::Overloaded { retry_after_ms }) => {

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use pelham_flow::config::{
     MAX_FALSE_REQUEST_RATE, STANDBY_COUNT, TIMEOUT_STANDBY_COUNT, get_reordering_ms,
 };
-use pelham_types::{Height, MemberSet, ValidatorIndex, client_protocol::HEARTBEAT_INTERVAL};
+use pelham_types::{
+    Height, MemberSet, Timing, ValidatorIndex, client_protocol::HEARTBEAT_INTERVAL,
+};
 
 use super::{Action, RouterConfig, approach_median, route::Route};
 
@@ -53,6 +55,8 @@ enum Connection {
 #[derive(Clone)]
 struct Gateway {
     connection: Connection,
+    /// The tick that it has reported on the current connection, or 0.
+    tick_ms: u64,
     /// A moving average over the bundles that it was sent.
     failure_rate: f64,
     /// The time of each `Submit` that it has not acknowledged, by its index on the connection.
@@ -80,6 +84,8 @@ pub(super) struct GatewayPool {
     request_count: u64,
     now_ms: u64,
     median_ack_delay_ms: u64,
+    /// The configured timing, with the tick that the gateways report.
+    pub timing: Timing,
     pub verified_height: Height,
     pub min_gateway_count: usize,
 }
@@ -88,6 +94,7 @@ impl GatewayPool {
     pub fn new(config: RouterConfig) -> Self {
         let gateway = Gateway {
             connection: Connection::Closed { retry_at_ms: 0 },
+            tick_ms: 0,
             failure_rate: INITIAL_FAILURE_RATE,
             upload_times_ms: BTreeMap::new(),
             submit_count: 0,
@@ -100,6 +107,7 @@ impl GatewayPool {
         Self {
             gateways: vec![gateway; config.gateway_order.len()],
             median_ack_delay_ms: get_reordering_ms(config.timing),
+            timing: config.timing,
             config,
             responsive: Vec::new(),
             overtaken: MemberSet::default(),
@@ -130,6 +138,20 @@ impl GatewayPool {
         matches!(previous, Connection::Connecting { .. })
     }
 
+    pub fn handle_tick(&mut self, index: ValidatorIndex, tick_ms: u64) {
+        self.get_gateway_mut(index).tick_ms = tick_ms.min(Timing::MAX_TICK_MS);
+    }
+
+    /// Adopts the lower quartile of the reported ticks. A false long one would delay every copy.
+    fn update_timing(&mut self) {
+        let mut ticks_ms =
+            Vec::from_iter(self.responsive.iter().map(|&x| self.get_gateway(x).tick_ms));
+        ticks_ms.sort_unstable();
+        if let Some(&tick_ms) = ticks_ms.get(ticks_ms.len() / 4).filter(|_| ticks_ms.len() > 2) {
+            self.timing.tick_ms = tick_ms.max(self.config.timing.tick_ms);
+        }
+    }
+
     pub fn handle_ack(&mut self, now_ms: u64, index: ValidatorIndex) {
         if let Some((_, sent_at_ms)) = self.get_gateway_mut(index).upload_times_ms.pop_first() {
             approach_median(&mut self.median_ack_delay_ms, now_ms - sent_at_ms);
@@ -142,7 +164,7 @@ impl GatewayPool {
 
     /// Pauses the gateway for `retry_after_ms`, doubled for each earlier pause since a delivery.
     pub fn handle_refusal(&mut self, now_ms: u64, index: ValidatorIndex, retry_after_ms: u64) {
-        let pause_ms = retry_after_ms.min(MAX_PAUSE_MS).max(self.config.timing.get_round_ms());
+        let pause_ms = retry_after_ms.min(MAX_PAUSE_MS).max(self.timing.get_round_ms());
         let gateway = self.get_gateway_mut(index);
         if now_ms >= gateway.paused_until_ms {
             gateway.paused_until_ms = now_ms + (pause_ms << gateway.refusal_count);
@@ -154,6 +176,7 @@ impl GatewayPool {
         self.responsive.retain(|&other| other != index);
         self.get_gateway_mut(index).upload_times_ms.clear();
         self.get_gateway_mut(index).submit_count = 0;
+        self.get_gateway_mut(index).tick_ms = 0;
         self.get_gateway_mut(index).connection =
             Connection::Closed { retry_at_ms: now_ms + RECONNECT_MS };
     }
@@ -180,7 +203,7 @@ impl GatewayPool {
 
     /// The timeout grows with the usual delay, so that it does not expire on a loaded machine.
     pub fn get_ack_timeout_ms(&self) -> u64 {
-        let timing = self.config.timing;
+        let timing = self.timing;
         get_reordering_ms(timing).max(timing.get_round_ms())
             + 4 * self.median_ack_delay_ms.saturating_sub(timing.round_trip_ms)
     }
@@ -266,6 +289,7 @@ impl GatewayPool {
             timeout_count = timeout_count.max(route.timeout_count);
         }
         self.update_ranking(overtaken);
+        self.update_timing();
         // Each failing or refusing primary needs a substitute, and each timeout new standbys.
         let is_failing = |&&index: &&ValidatorIndex| {
             let gateway = self.get_gateway(index);

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Debug,
-    mem::replace,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -270,10 +269,17 @@ impl Driver {
         let (member, mut comparisons) = (self.endpoint.member, Vec::new());
         self.shared.result_height.fetch_max(proof.header.height, Ordering::Release);
         self.router.handle_outcomes(id, proof.header.height);
+        let (unanswered_count, mut entry_count) = (bundle.unanswered_count, 0);
         for range in ranges {
             for entry in range.select_entries(|entry| entry.debtor == member) {
                 bundle.answer_transfers(&entry, &mut comparisons);
+                entry_count += 1;
             }
+        }
+        if bundle.unanswered_count < unanswered_count {
+            let now_ms = self.started_at.elapsed().as_millis() as u64;
+            self.router.handle_entries(&proof.header, entry_count);
+            self.router.handle_results(now_ms, id, unanswered_count - bundle.unanswered_count);
         }
         if !comparisons.is_empty() {
             let reserved_bytes = comparisons.iter().map(Comparison::get_reserved_bytes).sum();
@@ -326,8 +332,9 @@ impl Driver {
                 }
             }
         }
-        let is_overloaded = self.router.is_overloaded();
-        self.shared.is_overloaded.send_if_modified(|x| replace(x, is_overloaded) != is_overloaded);
+        let (size, latency_ms) =
+            (self.router.get_window_size(), self.router.get_median_latency_ms());
+        self.shared.intake.set_window(size, latency_ms);
         self.shared
             .bundle_interval_ms
             .store(self.router.get_bundle_interval_ms(), Ordering::Relaxed);

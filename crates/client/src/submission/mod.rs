@@ -4,12 +4,13 @@
 //! queued transfers, at the interval that the router sets, and encrypts and signs them on the
 //! blocking pool with an expiry from the `ledger_clock`. The `driver` task feeds the bundles to the
 //! [`Router`](crate::routing::Router), carries out its actions through one `link` task for each
-//! gateway, and delivers the results that the links have verified. While the router reports an
-//! overload, new transfers wait or are refused before any work is spent on them.
+//! gateway, and delivers the results that the links have verified. Beyond the router's window,
+//! the `intake` makes new transfers wait or refuses them, before any work is spent on them.
 
 mod bundler;
 mod comparison;
 mod driver;
+mod intake;
 mod key_refresh;
 mod ledger_clock;
 mod link;
@@ -26,6 +27,7 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::select};
+use pelham_flow::AdmissionWindow;
 use pelham_types::{Height, MAX_PAYLOAD_BYTES};
 use tokio::{
     runtime::Handle,
@@ -34,14 +36,15 @@ use tokio::{
 };
 
 pub(crate) use self::key_refresh::get_key_lease;
-pub use self::key_refresh::get_key_retirement_time;
 pub(crate) use self::ledger_clock::agrees_with_local_clock;
 use self::{
     comparison::{Comparator, Comparison},
+    intake::{Intake, WindowSlot},
     ledger_clock::{LedgerClock, SubmissionClock},
     migration::MigrationCheck,
     stale_keys::StaleKeyHandler,
 };
+pub use self::{intake::Overload, key_refresh::get_key_retirement_time};
 use crate::{
     CertifiedEntry, PendingTransfer, ResultHandler, Statistics, SubmitError, Transfer,
     TransferResult, endpoint::Endpoint, read::Reader,
@@ -68,6 +71,8 @@ struct Caller {
     /// The time at which `receipt_timeout` ends.
     deadline: Instant,
     fallback: Option<Box<TransferResult>>,
+    /// Released with the result.
+    slot: Option<WindowSlot>,
 }
 
 /// The entry point of the submission tasks, which end after it is dropped.
@@ -86,8 +91,7 @@ pub(crate) struct Submitter {
 struct SharedState {
     /// The unused part of `max_pending_bytes`.
     free_bytes: Semaphore,
-    /// Whether the router has too large a backlog to take new transfers.
-    is_overloaded: watch::Sender<bool>,
+    intake: Arc<Intake>,
     /// The greatest height of a delivered result.
     result_height: AtomicU64,
     /// Starts the driver before the first bundle.
@@ -108,11 +112,12 @@ impl SharedState {
 
 impl Caller {
     fn new(responder: Responder, deadline: Instant) -> Self {
-        Self { responder: Some(responder), deadline, fallback: None }
+        Self { responder: Some(responder), deadline, fallback: None, slot: None }
     }
 
     /// Delivers `result`, unless the caller already has one.
     fn send_result(&mut self, result: TransferResult) {
+        self.slot = None;
         match self.responder.take() {
             // The caller may have dropped the future.
             Some(Responder::Future(sender)) => drop(sender.send(result)),
@@ -123,7 +128,8 @@ impl Caller {
 
     /// Moves the duty to answer into the returned caller.
     fn take_caller(&mut self) -> Self {
-        Self { responder: self.responder.take(), deadline: self.deadline, fallback: None }
+        let (responder, slot) = (self.responder.take(), self.slot.take());
+        Self { responder, deadline: self.deadline, fallback: None, slot }
     }
 
     fn is_waiting(&self) -> bool {
@@ -144,7 +150,7 @@ impl Submitter {
             .clamp(get_reserved_bytes(MAX_PAYLOAD_BYTES), Semaphore::MAX_PERMITS);
         let shared = Arc::new(SharedState {
             free_bytes: Semaphore::new(max_bytes),
-            is_overloaded: watch::Sender::default(),
+            intake: Arc::default(),
             result_height: AtomicU64::new(0),
             start_signal: Notify::new(),
             statistics: watch::Sender::default(),
@@ -154,6 +160,9 @@ impl Submitter {
                 endpoint.network.bounds.get_weak_quorum(),
             )),
         });
+        shared
+            .intake
+            .set_window(AdmissionWindow::new(endpoint.network.genesis.timing).get_size(), 0);
         let (transfers, transfer_receiver) = mpsc::unbounded_channel();
         let (bundles, bundle_receiver) = mpsc::channel(BUNDLE_QUEUE_LENGTH);
         let comparator = Arc::new(Comparator::new(Arc::clone(endpoint), Arc::clone(reader)));
@@ -209,18 +218,26 @@ impl Submitter {
             let check = self.migration_check.check_marker(self.get_result_height());
             timeout_at(deadline, Box::pin(check)).await.unwrap_or(Ok(()))?;
         }
-        let reserve_bytes = async {
-            drop(self.shared.is_overloaded.subscribe().wait_for(|x| !x).await);
-            self.shared.free_bytes.acquire_many(reserved_bytes).await
+        let reserve_room = async {
+            let slot = self.shared.intake.reserve_slot().await;
+            Some((slot, self.shared.free_bytes.acquire_many(reserved_bytes).await.ok()?))
         };
-        let permit = timeout_at(deadline, reserve_bytes).await.ok().and_then(Result::ok);
-        self.queue_transfer(permit, transfer, responder, deadline)
+        let room = timeout_at(deadline, reserve_room).await.ok().flatten();
+        self.queue_transfer(room, transfer, responder, deadline)
     }
 
     pub fn try_submit(&self, transfer: Transfer, responder: Responder) -> Result<(), SubmitError> {
         let permit = self.shared.free_bytes.try_acquire_many(check_transfer(&transfer)?).ok();
-        let permit = permit.filter(|_| !*self.shared.is_overloaded.borrow());
-        self.queue_transfer(permit, transfer, responder, Instant::now() + self.receipt_timeout)
+        let room = self.shared.intake.try_reserve_slot().zip(permit);
+        self.queue_transfer(room, transfer, responder, Instant::now() + self.receipt_timeout)
+    }
+
+    pub fn check_capacity(&self) -> Result<(), Overload> {
+        // A waiting caller holds the free bytes that do not suffice for it.
+        match self.shared.free_bytes.available_permits() {
+            0 => Err(self.shared.intake.get_overload()),
+            _ => self.shared.intake.check_capacity(),
+        }
     }
 
     pub async fn wait_until_connected(&self) {
@@ -258,13 +275,14 @@ impl Submitter {
 
     fn queue_transfer(
         &self,
-        permit: Option<SemaphorePermit<'_>>,
+        room: Option<(WindowSlot, SemaphorePermit<'_>)>,
         transfer: Transfer,
         responder: Responder,
         deadline: Instant,
     ) -> Result<(), SubmitError> {
-        let permit = permit.ok_or(SubmitError::Overloaded)?;
-        let caller = Caller::new(responder, deadline);
+        let (slot, permit) = room.ok_or(SubmitError::Overloaded)?;
+        let mut caller = Caller::new(responder, deadline);
+        caller.slot = Some(slot);
         if self.migration_check.is_required(&transfer) {
             self.queue_after_migration_check(transfer, caller);
         } else if let Err(mut error) = self.transfers.send((transfer, caller)) {

@@ -37,7 +37,7 @@ pub(super) struct PendingBundle {
     transfer_indexes: Vec<(TransferId, usize)>,
     /// No waiting caller has an earlier deadline.
     next_deadline: Instant,
-    unanswered_count: usize,
+    pub unanswered_count: usize,
 }
 
 struct SentTransfer {

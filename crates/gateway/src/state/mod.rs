@@ -20,13 +20,13 @@ use std::{
     },
 };
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use pelham_execution::Store;
-use pelham_flow::{DebtorShares, DefaultLimit, compute_bundle_cost};
+use pelham_flow::{BundleLoad, DebtorLimit};
 use pelham_types::{
     AccountId, AccountStatus, AuthorityError, BATCH_WINDOW_ROUNDS, BatchId, BlockVersion, Bundle,
-    BundleError, Configuration, Digest, EncodedBundle, HashedBatch, Network, Round, TransferId,
-    ValidatorIndex,
+    BundleError, Configuration, Digest, EncodedBundle, HashedBatch, Network, Round, Timing,
+    TransferId, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 use tokio::sync::Semaphore;
@@ -81,16 +81,14 @@ pub enum Admission<R> {
 /// One validator's waiting requests, and its view of each debtor's load.
 pub struct GatewayState<R> {
     own_index: ValidatorIndex,
-    round_ms: u32,
+    timing: Timing,
     store: Arc<Store>,
     sink: Arc<dyn BundleSink>,
     network_id: Digest,
     awaited_ids: Mutex<BTreeMap<AccountId, Arc<Semaphore>>>,
     /// Locked before `debtors`.
     waiters: Mutex<Waiters<R>>,
-    /// Locked before `default_limit`.
-    debtors: Mutex<DebtorShares>,
-    default_limit: Mutex<DefaultLimit>,
+    debtors: Mutex<DebtorLimit>,
     /// The validator's current round.
     round: AtomicU64,
 }
@@ -105,12 +103,11 @@ impl<R: Recipient> GatewayState<R> {
     ) -> Self {
         let state = Self {
             own_index,
-            round_ms: network.genesis.timing.get_round_ms() as u32,
+            timing: network.genesis.timing,
             network_id: network.id,
             awaited_ids: Mutex::default(),
             waiters: Mutex::new(Waiters::new(Arc::clone(&sink), network.genesis.timing)),
-            debtors: Mutex::new(DebtorShares::new(network.bounds.validator_count)),
-            default_limit: Mutex::new(DefaultLimit::new(network.bounds, network.genesis.timing)),
+            debtors: Mutex::new(DebtorLimit::new(network.bounds, network.genesis.timing)),
             round: AtomicU64::default(),
             store,
             sink,
@@ -176,9 +173,10 @@ impl<R: Recipient> GatewayState<R> {
         let key = configuration.get_current_signing_key(bundle);
         let key = key.ok_or_else(|| refuse_authority(AuthorityError::UnknownKey))?;
         let quota_id = get_quota_id(&configuration, member, &key);
-        self.check_capacity(now_ms, member, quota_id)?;
+        let load = BundleLoad::new(bundle);
+        self.check_capacity(now_ms, member, quota_id, load.transfer_count > 0)?;
         // Charging before the verification also limits concurrent and invalid bundles, and copies.
-        self.debtors.lock().charge_credit(quota_id, bundle.get_weight().into());
+        self.debtors.lock().charge_credit(quota_id, load.weight.into());
         Ok(())
     }
 
@@ -187,21 +185,19 @@ impl<R: Recipient> GatewayState<R> {
         now_ms: u64,
         member: AccountId,
         quota_id: AccountId,
+        has_transfers: bool,
     ) -> Result<(), Refusal> {
         let mut debtors = self.debtors.lock();
-        if !debtors.is_admitted(1000 * now_ms, quota_id)
-            || !(debtors.has_rate_limit(quota_id)
-                || self.lock_default_limit(now_ms).is_admitted(quota_id))
-        {
-            return Err(Refusal::Overloaded { retry_after_ms: self.round_ms });
+        if !debtors.is_admitted(1000 * now_ms, quota_id, has_transfers) {
+            let retry_after_ms = self.get_timing().get_round_ms() as u32;
+            return Err(Refusal::Overloaded { retry_after_ms });
         }
         self.sink.check_capacity(member, debtors.get_relative_usage(quota_id))
     }
 
-    fn lock_default_limit(&self, now_ms: u64) -> MutexGuard<'_, DefaultLimit> {
-        let mut limit = self.default_limit.lock();
-        limit.advance_time(1000 * now_ms, self.round.load(Ordering::Relaxed));
-        limit
+    /// Returns the configured timing with the validator's current tick.
+    pub fn get_timing(&self) -> Timing {
+        Timing { tick_ms: self.sink.get_tick_ms().max(self.timing.tick_ms), ..self.timing }
     }
 
     /// Queues `bundle`, whose digest is `digest`, unless that is unnecessary. A bundle with a
@@ -225,9 +221,9 @@ impl<R: Recipient> GatewayState<R> {
                 .check_authority(&self.network_id, &bundle, BlockVersion::CURRENT)
                 .map_err(refuse_authority)?;
             let found = self.find_entries(bundle.debtor, &ids)?;
-            let (quota_id, weight) = (recipient.get_quota_id(), bundle.get_weight());
+            let (quota_id, load) = (recipient.get_quota_id(), BundleLoad::new(&bundle));
             if !found.is_empty() {
-                self.debtors.lock().charge_credit(quota_id, -f64::from(weight));
+                self.debtors.lock().charge_credit(quota_id, -f64::from(load.weight));
                 return Ok(self.take_executed(digest, recipient, found));
             }
             // Another copy can also arrive during the verification, which is the costly step.
@@ -242,8 +238,8 @@ impl<R: Recipient> GatewayState<R> {
             }
             let relative_usage = self.get_relative_usage(quota_id);
             self.sink.submit_bundle(Arc::clone(&encoded), checked_height, relative_usage)?;
-            let cost = compute_bundle_cost(&encoded.bundle);
-            self.lock_default_limit(now_ms).record_queued(quota_id, cost);
+            self.debtors.lock().record_queued(quota_id, load);
+            let weight = encoded.bundle.get_weight();
             let copy =
                 QueuedCopy { queued_at_ms: now_ms, quota_id, weight, is_sealed_first: false };
             self.waiters.lock().record_queuing(&digest, copy);
@@ -272,13 +268,13 @@ impl<R: Recipient> GatewayState<R> {
     /// Returns the longest time until the next [`Self::poll_overdue`], if any standby waits. That is
     /// also due after each block, and whenever [`Self::record_proposable_batches`] returns true.
     pub fn get_check_interval_ms(&self) -> Option<u64> {
-        self.waiters.lock().has_checks().then_some(2 * u64::from(self.round_ms))
+        self.waiters.lock().has_checks().then(|| 2 * self.get_timing().get_round_ms())
     }
 
     /// Returns the `Await` requests whose bundles are overdue. [`Self::resolve_overdue`] follows.
     pub fn poll_overdue(&self, now_ms: u64) -> Vec<(Digest, Waiter<R>)> {
-        let height = self.store.get_certified_height();
-        self.waiters.lock().poll_overdue(now_ms, height)
+        let (height, timing) = (self.store.get_certified_height(), self.get_timing());
+        self.waiters.lock().poll_overdue(now_ms, height, timing)
     }
 
     /// Asks the client for an overdue bundle, unless its ids have outcomes or it would be refused.
@@ -296,7 +292,10 @@ impl<R: Recipient> GatewayState<R> {
                 return Ok(self.take_executed(digest, recipient, found));
             }
         }
-        if self.check_capacity(now_ms, recipient.get_member(), recipient.get_quota_id()).is_ok() {
+        if self
+            .check_capacity(now_ms, recipient.get_member(), recipient.get_quota_id(), true)
+            .is_ok()
+        {
             recipient.send_message(&ServerMessage::BundleRequest);
         }
         Ok(Admission::Waiting)
@@ -305,7 +304,7 @@ impl<R: Recipient> GatewayState<R> {
     /// Records the validator's current round.
     pub fn record_round(&self, now_ms: u64, round: Round) {
         if self.round.swap(round, Ordering::Relaxed) != round {
-            self.debtors.lock().start_round(1000 * now_ms);
+            self.debtors.lock().start_round(1000 * now_ms, round);
         }
     }
 
@@ -320,16 +319,17 @@ impl<R: Recipient> GatewayState<R> {
                 && let Some(key) = configuration.get_current_signing_key(bundle)
             {
                 let debtor = get_quota_id(&configuration, bundle.debtor, &key);
-                let transfer_count = bundle.iter_groups().count() as u64;
-                // A Byzantine author can give a new batch any round that a block may still include.
-                let weight =
-                    if age_rounds <= BATCH_WINDOW_ROUNDS { bundle.get_weight() } else { 0 };
+                let load = BundleLoad::new(bundle);
                 if age_rounds <= MAX_CHARGED_AGE_ROUNDS {
-                    let cost = compute_bundle_cost(bundle);
-                    self.lock_default_limit(now_ms).record_stored(debtor, *digest, cost);
-                    debtors.record_stored(1000 * now_ms, debtor, weight, transfer_count);
+                    debtors.record_stored(1000 * now_ms, debtor, *digest, load);
                 } else {
-                    debtors.record_stored_late(1000 * now_ms, debtor, weight, transfer_count);
+                    // A Byzantine author can give a new batch any round that a block may still include.
+                    let weight = if age_rounds <= BATCH_WINDOW_ROUNDS { load.weight } else { 0 };
+                    debtors.record_stored_late(
+                        1000 * now_ms,
+                        debtor,
+                        BundleLoad { weight, ..load },
+                    );
                 }
                 if batch.id.name.author == self.own_index {
                     waiters.record_first_seal(digest);

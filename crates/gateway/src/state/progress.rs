@@ -53,7 +53,8 @@ struct RoundBatches {
 
 #[derive(Default)]
 pub(crate) struct ProgressTracker {
-    reordering_ms: u64,
+    /// See [`get_reordering_ms`].
+    pub reordering_ms: u64,
     /// Each bundle's furthest stage. Newer generation first.
     stages: [HashMap<Digest, Stage>; 2],
     /// The `stored_round` at the start of the newer generation.

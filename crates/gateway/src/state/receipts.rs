@@ -10,7 +10,7 @@ use pelham_execution::{ExecutedBlock, ExecutedBundle, StoreError};
 use pelham_flow::BundleEffect;
 use pelham_storage::StorageError;
 use pelham_types::{
-    AccountId, Entry, HeaderProof, Height, Outcome, TransferId,
+    AccountId, Entry, HeaderProof, Height, Outcome, Role, TransferId,
     client_protocol::{BlockEntries, Refusal, ServerMessage},
 };
 
@@ -57,7 +57,10 @@ fn measure_effect(block: &ExecutedBlock, bundle: &ExecutedBundle) -> BundleEffec
     use Outcome::{Closed, Delivered, Duplicate, ExcessReturn, Recorded};
     let (mut settled_count, mut rejected_count) = (0, bundle.group_count);
     for entry in iter_group_entries(block, bundle) {
-        let is_settled = entry.get_postings().next().is_some() || !entry.outcome.is_final();
+        // Each reserved or queued payment has at most one answer that takes effect.
+        let is_settled = entry.get_postings().next().is_some()
+            || !entry.outcome.is_final()
+            || (entry.outcome == Recorded && entry.get_role() == Role::Answer);
         let is_accepted =
             matches!(entry.outcome, Closed | Delivered | Duplicate | ExcessReturn | Recorded);
         settled_count += u32::from(is_settled);
@@ -76,12 +79,9 @@ impl<R: Recipient> GatewayState<R> {
         for bundle in &block.bundles {
             let weight =
                 f64::from(bundle.get_weight()) * measure_effect(block, bundle).settled_fraction;
-            debtors.record_settled(bundle.debtor, weight as u32);
+            debtors.record_certified(bundle.debtor, &bundle.digest, weight);
         }
         drop(debtors);
-        let mut limit = self.default_limit.lock();
-        block.bundles.iter().for_each(|bundle| limit.record_certified(&bundle.digest));
-        drop(limit);
         let mut waiters = self.waiters.lock();
         block.bundles.iter().for_each(|bundle| waiters.progress.record_certified(&bundle.digest));
         block.bundles.iter().any(|bundle| waiters.is_awaited(&bundle.digest))

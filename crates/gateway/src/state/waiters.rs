@@ -22,8 +22,6 @@ pub(crate) struct Waiters<R> {
     bundles: HashMap<Digest, AwaitedBundle<R>>,
     /// Each `AwaitedBundle::check_at_ms` with its digest.
     checks: BTreeSet<(u64, Digest)>,
-    /// The least time between two requests for one bundle.
-    request_interval_ms: u64,
     pub progress: ProgressTracker,
 }
 
@@ -64,8 +62,7 @@ impl<R: Recipient> Waiters<R> {
     pub fn new(sink: Arc<dyn BundleSink>, timing: Timing) -> Self {
         let (bundles, checks) = Default::default();
         let progress = ProgressTracker::new(timing);
-        let request_interval_ms = get_reordering_ms(timing);
-        Self { sink, bundles, checks, request_interval_ms, progress }
+        Self { sink, bundles, checks, progress }
     }
 
     pub fn get_bundle_count(&self) -> usize {
@@ -89,7 +86,13 @@ impl<R: Recipient> Waiters<R> {
 
     /// Returns the standby waiters whose bundles are overdue at the certified `height`, except those
     /// that the caller still holds. The checks of a bundle get rarer with its age.
-    pub fn poll_overdue(&mut self, now_ms: u64, height: Height) -> Vec<(Digest, Waiter<R>)> {
+    pub fn poll_overdue(
+        &mut self,
+        now_ms: u64,
+        height: Height,
+        timing: Timing,
+    ) -> Vec<(Digest, Waiter<R>)> {
+        self.progress.reordering_ms = get_reordering_ms(timing);
         let mut overdue = Vec::new();
         while let Some(&(due_ms, digest)) = self.checks.first().filter(|check| check.0 <= now_ms) {
             self.checks.pop_first();
@@ -104,7 +107,7 @@ impl<R: Recipient> Waiters<R> {
                     overdue.push((digest, waiter.clone()));
                     waiter.is_looked_up = true;
                 }
-                now_ms + self.request_interval_ms.max(age_ms / 4)
+                now_ms + self.progress.reordering_ms.max(age_ms / 4)
             };
             bundle.check_at_ms =
                 bundle.waiters.iter_mut().filter(|x| x.is_standby).map(check_waiter).min();

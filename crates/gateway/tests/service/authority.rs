@@ -186,7 +186,7 @@ fn rate_limits_count_payments_and_not_their_keys() {
     for (payment_count, expected_cost) in [(80, 240), (1, 17)] {
         let bundles =
             [0, 2].map(|key_count| generate_keyed_bundle(&mut chain, payment_count, key_count));
-        assert_eq!(bundles.map(|x| pelham_flow::compute_bundle_cost(&x)), [expected_cost; 2]);
+        assert_eq!(bundles.map(|x| pelham_flow::BundleLoad::new(&x).cost), [expected_cost; 2]);
     }
 }
 

@@ -79,6 +79,10 @@ impl BundleSink for RecordingSink {
         self.bundles.lock().retain(|bundle| bundle.digest != *digest);
     }
 
+    fn get_tick_ms(&self) -> u64 {
+        0
+    }
+
     fn is_ready(&self) -> bool {
         *self.refusal.lock() != Some(Refusal::NotReady)
     }

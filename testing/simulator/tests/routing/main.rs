@@ -573,16 +573,20 @@ fn load_that_needs_every_gateway_avoids_those_that_drop_bundles() {
 }
 
 #[test]
-fn client_is_overloaded_only_while_much_weight_is_late() {
+fn window_is_closed_only_while_much_weight_has_no_gateway() {
     let (mut router, start_ms) = create_warm_router(30);
+    for gateway in ValidatorIndex::iter_first(7) {
+        let refusal = GatewayEvent::Refused { bundle: 0, retry_after_ms: 1000 };
+        router.handle_event(start_ms, gateway, refusal);
+    }
     (40..45).for_each(|bundle| router.handle_bundle(start_ms, bundle, 528));
-    for age_ms in (0..=1600).step_by(100) {
+    for age_ms in (0..=900).step_by(100) {
         send_heartbeats(&mut router, start_ms + age_ms, 0..7);
         router.poll_actions(start_ms + age_ms);
-        assert_eq!(router.is_overloaded(), age_ms > 1500, "{age_ms} ms");
+        assert_eq!(router.get_window_size() == 0, age_ms > 120, "{age_ms} ms");
     }
-    router.handle_completion(start_ms + 1600, 40);
-    assert!(!router.is_overloaded());
+    router.handle_completion(start_ms + 900, 40);
+    assert!(router.get_window_size() > 0);
 }
 
 /// Offers a bundle of 256 transfers every 20 ms for 4 s. Each gateway in `slow_gateways` takes 300 ms
@@ -651,4 +655,17 @@ fn closed_gateways_are_connected_at_once_after_a_key_change() {
     assert!(!has_connect(router.poll_actions(now_ms)));
     router.handle_key_change();
     assert!(has_connect(router.poll_actions(now_ms)));
+}
+
+#[test]
+fn copies_follow_the_reported_tick_only_if_most_gateways_agree() {
+    for (reporter_count, expected_count) in [(5, 1), (6, 0)] {
+        let (mut router, start_ms) = create_warm_router(30);
+        for gateway in ValidatorIndex::iter_first(reporter_count) {
+            router.handle_event(start_ms, gateway, GatewayEvent::Tick { tick_ms: 200 });
+        }
+        router.handle_bundle(start_ms, 40, 18);
+        poll_router(&mut router, start_ms..start_ms + 400);
+        assert_eq!(request_copies(&mut router, start_ms + 400, 40..41).len(), expected_count);
+    }
 }

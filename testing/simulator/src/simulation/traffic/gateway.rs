@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -16,7 +16,7 @@ use pelham_types::{
     AccountId, BatchId, Digest, EncodedBundle, HashedBatch, Height, Network, ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
-use pelham_validator::{BundleInbox, Phase};
+use pelham_validator::{BundleInbox, Phase, Status};
 
 use crate::machine::Process;
 
@@ -33,6 +33,7 @@ pub(super) struct Requester {
 struct QueueSink {
     queue: Arc<Mutex<BundleInbox>>,
     is_ready: AtomicBool,
+    tick_ms: AtomicU64,
 }
 
 pub(super) struct Gateway {
@@ -86,6 +87,10 @@ impl BundleSink for QueueSink {
         self.queue.lock().withdraw_bundle(digest);
     }
 
+    fn get_tick_ms(&self) -> u64 {
+        self.tick_ms.load(Ordering::Relaxed)
+    }
+
     fn is_ready(&self) -> bool {
         self.is_ready.load(Ordering::Relaxed)
     }
@@ -111,7 +116,11 @@ impl Gateway {
                 listener_batches.lock().push(HashedBatch { batch, id: *id, bundle_digests });
             },
         ));
-        let sink = Arc::new(QueueSink { queue: process.bundles.clone(), is_ready: false.into() });
+        let sink = Arc::new(QueueSink {
+            queue: process.bundles.clone(),
+            is_ready: false.into(),
+            tick_ms: 0.into(),
+        });
         Self {
             incarnation,
             state: GatewayState::new(network, index, store.clone(), sink.clone()),
@@ -125,8 +134,9 @@ impl Gateway {
     }
 
     /// Passes the validator's progress to the gateway. Returns the batches that it has stored.
-    pub fn follow_validator(&mut self, now_ms: u64, phase: Phase) -> Vec<HashedBatch> {
-        self.sink.is_ready.store(phase == Phase::Ready, Ordering::Relaxed);
+    pub fn follow_validator(&mut self, now_ms: u64, status: &Status) -> Vec<HashedBatch> {
+        self.sink.tick_ms.store(status.tick_ms, Ordering::Relaxed);
+        self.sink.is_ready.store(status.phase == Phase::Ready, Ordering::Relaxed);
         let batches = std::mem::take(&mut *self.stored_batches.lock());
         batches.iter().for_each(|batch| self.state.record_stored_batch(now_ms, batch));
         let has_progress =

@@ -1,0 +1,136 @@
+//! Holds the number of unanswered transfers within the router's window.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use tokio::sync::{Mutex, Notify};
+
+/// Callers that wait leave this fraction of the window to those that cannot, so that a large file
+/// does not get single payments refused.
+const RESERVE_DIVISOR: u64 = 8;
+
+/// The client takes no new transfer now, because it would get no receipt in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the network is overloaded; retry after {retry_after:?}")]
+pub struct Overload {
+    /// The time in which the unanswered transfers should get their results.
+    pub retry_after: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Intake {
+    window_size: AtomicU64,
+    retry_after_ms: AtomicU64,
+    pending_count: AtomicU64,
+    waiting_count: AtomicU64,
+    /// Held by the first waiting caller, and orders the others.
+    queue: Mutex<()>,
+    room_signal: Notify,
+}
+
+/// One transfer's part of the window, until it is dropped.
+pub(super) struct WindowSlot(Arc<Intake>);
+
+/// Counts a caller as waiting, until it is dropped.
+struct WaitGuard<'a>(&'a AtomicU64);
+
+impl Intake {
+    pub fn set_window(&self, size: u64, retry_after_ms: u64) {
+        self.retry_after_ms.store(retry_after_ms, SeqCst);
+        if self.window_size.swap(size, SeqCst) < size {
+            self.wake_waiter();
+        }
+    }
+
+    /// Fails if the window is full, with the transfers that wait for it.
+    pub fn check_capacity(&self) -> Result<(), Overload> {
+        let count = self.pending_count.load(SeqCst) + self.waiting_count.load(SeqCst);
+        if count < self.window_size.load(SeqCst) { Ok(()) } else { Err(self.get_overload()) }
+    }
+
+    pub fn get_overload(&self) -> Overload {
+        Overload { retry_after: Duration::from_millis(self.retry_after_ms.load(SeqCst)) }
+    }
+
+    pub fn try_reserve_slot(self: &Arc<Self>) -> Option<WindowSlot> {
+        self.reserve_slot_below(self.window_size.load(SeqCst))
+    }
+
+    /// Waits for a slot, after the earlier callers. Cancel-safe.
+    pub async fn reserve_slot(self: &Arc<Self>) -> WindowSlot {
+        let try_reserve_slot = || {
+            let size = self.window_size.load(SeqCst);
+            self.reserve_slot_below(size - size / RESERVE_DIVISOR)
+        };
+        if self.waiting_count.load(SeqCst) == 0
+            && let Some(slot) = try_reserve_slot()
+        {
+            return slot;
+        }
+        self.waiting_count.fetch_add(1, SeqCst);
+        let _guard = WaitGuard(&self.waiting_count);
+        let _turn = self.queue.lock().await;
+        loop {
+            match try_reserve_slot() {
+                Some(slot) => return slot,
+                None => self.room_signal.notified().await,
+            }
+        }
+    }
+
+    fn reserve_slot_below(self: &Arc<Self>, max_count: u64) -> Option<WindowSlot> {
+        let increment = |count| (count < max_count).then_some(count + 1);
+        let result = self.pending_count.fetch_update(SeqCst, SeqCst, increment);
+        result.ok().map(|_| WindowSlot(Arc::clone(self)))
+    }
+
+    fn wake_waiter(&self) {
+        if self.waiting_count.load(SeqCst) > 0 {
+            self.room_signal.notify_one();
+        }
+    }
+}
+
+impl Drop for WindowSlot {
+    fn drop(&mut self) {
+        self.0.pending_count.fetch_sub(1, SeqCst);
+        self.0.wake_waiter();
+    }
+}
+
+impl Drop for WaitGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, SeqCst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn waiting_callers_keep_their_order_and_leave_room_for_the_others() {
+        let intake = Arc::new(Intake::default());
+        intake.set_window(16, 300);
+        let mut slots = Vec::from_iter(std::iter::from_fn(|| intake.reserve_slot().now_or_never()));
+        assert_eq!(slots.len(), 14);
+        let [mut first, mut second] = [(); 2].map(|()| Box::pin(intake.reserve_slot()));
+        assert!(first.as_mut().now_or_never().is_none() && intake.check_capacity().is_ok());
+        assert!(second.as_mut().now_or_never().is_none());
+        let retry_after = Duration::from_millis(300);
+        assert_eq!(intake.check_capacity(), Err(Overload { retry_after }));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| intake.try_reserve_slot())).len(), 2);
+        slots.pop();
+        assert!(second.as_mut().now_or_never().is_none());
+        slots.push(first.await);
+        intake.set_window(32, 300);
+        second.await;
+    }
+}

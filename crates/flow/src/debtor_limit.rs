@@ -1,0 +1,273 @@
+//! The one limit for each debtor at a gateway, which sees its bundles in every validator's batches.
+//!
+//! A debtor's *rate* bounds its payments in the whole network. Without a configured one it has the
+//! default, and may exceed that while the network has spare capacity. Its *credit* bounds what it
+//! submits here without effect: junk, late copies and invalid bundles alike. Among admitted debtors,
+//! the queue serves the one with the least recent weight for its *share*.
+
+use std::collections::BTreeMap;
+
+use pelham_types::{AccountId, Bundle, Digest, FaultBounds, Kind, Round, Timing};
+
+use crate::{
+    Rate, TokenBucket,
+    config::{
+        CREDIT_FACTOR, CREDIT_WEIGHT_PER_SECOND, DEFAULT_DEBTOR_RATE, INITIAL_CREDIT_WEIGHT,
+        MAX_HISTORY_WEIGHT_PER_SECOND, MIN_COST_PER_TRANSFER, SHARE_HISTORY_S,
+    },
+    network_window::NetworkWindow,
+    stall_window::StallWindow,
+};
+
+const UPDATE_INTERVAL_US: u64 = 20_000;
+/// A debtor within the default rate is assumed to use one gateway in this many.
+const SPREAD_DIVISOR: u64 = 4;
+/// The debt that spare capacity leaves, so that a debtor has its rate again soon after a burst.
+const MAX_SPARE_DEBT_US: u64 = 1_000_000;
+
+/// What a bundle counts toward its debtor's limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BundleLoad {
+    /// The weight without the keys, which a payment's interface adds.
+    pub weight: u32,
+    /// The groups, except for a creditor's answers, whose number its debtors choose.
+    pub transfer_count: u64,
+    /// What counts toward the default rate: the weight, but at least a minimum for each transfer.
+    pub cost: u64,
+}
+
+/// The fractions of an executed bundle's groups. The others are closes, notices and markers, which
+/// need no funds: they earn no credit, so a flood of them is as limited as junk, and lose none.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BundleEffect {
+    /// Those that have moved, reserved or queued money, or have ended such a payment.
+    pub settled_fraction: f64,
+    /// Those that were rejected or skipped.
+    pub rejected_fraction: f64,
+}
+
+struct Debtor {
+    /// The transfers per second that the operators allow.
+    rate_limit: Option<u32>,
+    /// In transfers under `rate_limit`, and otherwise in units of cost.
+    bucket: TokenBucket,
+    /// The credit that is missing from the initial one. Negative above it.
+    used_credit: f64,
+    /// The weight in all validators' batches within about the last second.
+    recent_weight: f64,
+    settled_weight: f64,
+}
+
+/// The rate, credit and share of each debtor.
+#[derive(Default)]
+pub struct DebtorLimit {
+    gateway_count: f64,
+    debtors: BTreeMap<AccountId, Debtor>,
+    /// The sum of the rate limits, if every member has one.
+    total_rate: Option<f64>,
+    total_recent_weight: f64,
+    total_settled_weight: f64,
+    updated_at_us: u64,
+    window: NetworkWindow,
+    stall_window: StallWindow,
+}
+
+impl BundleLoad {
+    /// Measures `bundle`.
+    pub fn new(bundle: &Bundle) -> Self {
+        let (mut key_count, mut answer_count) = (0, 0);
+        for instruction in &bundle.instructions {
+            let is_answer = matches!(instruction.kind, Kind::Accept { .. } | Kind::Reject { .. });
+            key_count += u32::from(instruction.kind.is_key());
+            answer_count += u32::from(is_answer && instruction.payload_length == 0);
+        }
+        let weight = bundle.get_weight() - key_count;
+        let transfer_count = bundle.instructions.len() as u64 - u64::from(key_count + answer_count);
+        let cost = u64::from(weight - answer_count).max(MIN_COST_PER_TRANSFER * transfer_count);
+        Self { weight, transfer_count, cost: if transfer_count == 0 { 0 } else { cost } }
+    }
+}
+
+impl Default for Debtor {
+    fn default() -> Self {
+        let (rate_limit, bucket) = (None, create_bucket(DEFAULT_DEBTOR_RATE));
+        Self { rate_limit, bucket, used_credit: 0.0, recent_weight: 0.0, settled_weight: 0.0 }
+    }
+}
+
+fn create_bucket(per_second: u64) -> TokenBucket {
+    TokenBucket::new(Rate { per_second, burst: per_second })
+}
+
+impl DebtorLimit {
+    /// Creates full buckets and an empty window.
+    pub fn new(bounds: FaultBounds, timing: Timing) -> Self {
+        let window = NetworkWindow::new(bounds, timing);
+        Self { gateway_count: bounds.validator_count as f64, window, ..Self::default() }
+    }
+
+    /// Applies every member's limit in transfers per second.
+    pub fn set_rate_limits(&mut self, limits: impl Iterator<Item = (AccountId, Option<u32>)>) {
+        self.total_rate = Some(0.0);
+        for (member, limit) in limits {
+            self.total_rate = self.total_rate.zip(limit).map(|(sum, rate)| sum + f64::from(rate));
+            let debtor = self.debtors.entry(member).or_default();
+            if std::mem::replace(&mut debtor.rate_limit, limit) != limit {
+                debtor.bucket = create_bucket(limit.map_or(DEFAULT_DEBTOR_RATE, u64::from));
+            }
+        }
+    }
+
+    /// Returns the debtors that are ahead of their rate limits, each with the time by which.
+    pub fn list_debts_us(&self, now_us: u64) -> Vec<(AccountId, u64)> {
+        let limited = self.debtors.iter().filter(|(_, debtor)| debtor.rate_limit.is_some());
+        let debts = limited.map(|(id, debtor)| (*id, debtor.bucket.get_delay_us(now_us, 0)));
+        debts.filter(|(_, debt_us)| *debt_us > 0).collect()
+    }
+
+    /// Gives `debtor`, whose bucket is full, a debt whose repayment takes `debt_us`.
+    pub fn restore_debt(&mut self, now_us: u64, debtor: AccountId, debt_us: u64) {
+        if let Debtor { rate_limit: Some(rate), bucket, .. } =
+            self.debtors.entry(debtor).or_default()
+        {
+            let cost = debt_us.saturating_add(1_000_000).saturating_mul((*rate).into()) / 1_000_000;
+            bucket.charge_tokens(now_us, cost);
+        }
+    }
+
+    /// Records that the gateway's validator has entered `round`.
+    pub fn start_round(&mut self, now_us: u64, round: Round) {
+        self.stall_window.start_round(now_us);
+        self.window.start_round(round);
+    }
+
+    /// Returns whether `debtor` has credit for another bundle, and is within its rate if the bundle
+    /// `has_transfers`.
+    pub fn is_admitted(&mut self, now_us: u64, id: AccountId, has_transfers: bool) -> bool {
+        self.advance_time(now_us);
+        let debtor = self.debtors.entry(id).or_default();
+        let tokens = debtor.bucket.count_tokens(now_us);
+        debtor.used_credit < INITIAL_CREDIT_WEIGHT / self.gateway_count
+            && match debtor.rate_limit {
+                _ if !has_transfers => true,
+                Some(_) => tokens > 0,
+                None => {
+                    tokens > self.window.estimate_queued_cost(Some(id)) / SPREAD_DIVISOR
+                        || self.window.has_space()
+                }
+            }
+    }
+
+    /// Returns `debtor`'s recent weight divided by its share.
+    pub fn get_relative_usage(&self, debtor: AccountId) -> u64 {
+        let Some(debtor) = self.debtors.get(&debtor) else { return 0 };
+        let share = match debtor.rate_limit.zip(self.total_rate) {
+            Some((rate, total_rate)) => f64::from(rate) / total_rate,
+            None => (debtor.settled_weight / self.total_settled_weight.max(1.0))
+                .max(1.0 / self.gateway_count),
+        };
+        (debtor.recent_weight / share) as u64
+    }
+
+    /// Takes `weight` of credit for a submitted bundle, or returns it if `weight` is negative.
+    pub fn charge_credit(&mut self, debtor: AccountId, weight: f64) {
+        self.debtors.entry(debtor).or_default().used_credit += weight;
+    }
+
+    /// Records that this gateway has queued a bundle.
+    pub fn record_queued(&mut self, debtor: AccountId, load: BundleLoad) {
+        self.window.record_queued(debtor, load.cost);
+    }
+
+    /// Records the first copy of the bundle `digest` in any validator's batch. Any validator can make more.
+    pub fn record_stored(
+        &mut self,
+        now_us: u64,
+        debtor: AccountId,
+        digest: Digest,
+        load: BundleLoad,
+    ) {
+        self.advance_time(now_us);
+        self.window.record_stored(digest, load.cost);
+        let Debtor { rate_limit, bucket, recent_weight, .. } =
+            self.debtors.entry(debtor).or_default();
+        *recent_weight += f64::from(load.weight);
+        if rate_limit.is_some() {
+            bucket.charge_tokens(now_us, load.transfer_count);
+        } else if bucket.get_delay_us(now_us, 0) < MAX_SPARE_DEBT_US {
+            bucket.charge_tokens(now_us, load.cost);
+        }
+    }
+
+    /// Like [`Self::record_stored`], for a batch that the validator may store to catch up. It takes
+    /// only the tokens of a pause, because a debt for an earlier time would never be repaid.
+    pub fn record_stored_late(&mut self, now_us: u64, debtor: AccountId, load: BundleLoad) {
+        self.advance_time(now_us);
+        let Debtor { rate_limit, bucket, recent_weight, .. } =
+            self.debtors.entry(debtor).or_default();
+        *recent_weight += f64::from(load.weight);
+        if let Some(rate) = *rate_limit {
+            let kept_count = bucket.count_tokens(now_us).saturating_sub(rate.into());
+            bucket.charge_tokens(now_us, load.transfer_count.min(kept_count));
+        }
+    }
+
+    /// Records that a certified block has `debtor`'s bundle `digest`, of which `settled_weight` has settled.
+    pub fn record_certified(&mut self, debtor: AccountId, digest: &Digest, settled_weight: f64) {
+        self.window.record_certified(digest);
+        let weight =
+            settled_weight / (self.total_recent_weight / MAX_HISTORY_WEIGHT_PER_SECOND).max(1.0);
+        self.debtors.entry(debtor).or_default().settled_weight += weight;
+        self.total_settled_weight += weight;
+    }
+
+    /// Records that this gateway's copy of a bundle of `weight`, with its keys, has served its purpose.
+    /// The debtor may have sent all `copy_count` copies in its block, so they count as its usage.
+    pub fn return_credit(
+        &mut self,
+        debtor: AccountId,
+        weight: u32,
+        BundleEffect { settled_fraction, rejected_fraction }: BundleEffect,
+        copy_count: usize,
+    ) {
+        let initial_credit = INITIAL_CREDIT_WEIGHT / self.gateway_count;
+        let Debtor { used_credit, recent_weight, .. } = self.debtors.entry(debtor).or_default();
+        *recent_weight += f64::from(weight) * (copy_count - 1) as f64;
+        let amount = CREDIT_FACTOR * f64::from(weight);
+        *used_credit = if settled_fraction > 0.0 {
+            (*used_credit - amount * settled_fraction).max((1.0 - CREDIT_FACTOR) * initial_credit)
+        } else {
+            (*used_credit + amount * rejected_fraction).min(initial_credit.max(*used_credit))
+        };
+    }
+
+    fn advance_time(&mut self, now_us: u64) {
+        if now_us < self.updated_at_us + UPDATE_INTERVAL_US {
+            return;
+        }
+        let elapsed_s = (now_us - std::mem::replace(&mut self.updated_at_us, now_us)) as f64 / 1e6;
+        let half_credit = INITIAL_CREDIT_WEIGHT / self.gateway_count / 2.0;
+        let indebted_count =
+            self.debtors.values().filter(|x| x.used_credit > half_credit).count().max(1);
+        let refill =
+            CREDIT_WEIGHT_PER_SECOND * elapsed_s / self.gateway_count / indebted_count as f64;
+        let (recent_decay, history_decay) =
+            ((-elapsed_s).exp(), (-elapsed_s / SHARE_HISTORY_S).exp());
+        let burst_ms = 1000 + self.stall_window.get_length_us(now_us) / 1000;
+        self.total_recent_weight = 0.0;
+        for debtor in self.debtors.values_mut() {
+            if let Some(rate) = debtor.rate_limit {
+                debtor.bucket.set_burst(u64::from(rate) * burst_ms / 1000);
+            }
+            debtor.used_credit -= debtor.used_credit.clamp(0.0, refill);
+            debtor.recent_weight *= recent_decay;
+            debtor.settled_weight *= history_decay;
+            self.total_recent_weight += debtor.recent_weight;
+        }
+        self.total_settled_weight *= history_decay;
+        self.window.cost_per_second *= recent_decay;
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,168 @@
+use pelham_types::{
+    CurrencyCode, Instruction, Network, TransferId, client_protocol::Cursor,
+    development::DevelopmentNetwork,
+};
+
+use super::*;
+use crate::network_window::MAX_PENDING_ROUNDS;
+
+const BANK: AccountId = AccountId(0);
+const FLOODER: AccountId = AccountId(1);
+
+fn create_limit(validator_count: usize) -> DebtorLimit {
+    let bounds = FaultBounds::from_validator_count(validator_count).unwrap();
+    DebtorLimit::new(bounds, Timing::from_round_trip(30))
+}
+
+fn build_load(transfer_count: u64) -> BundleLoad {
+    let cost = MIN_COST_PER_TRANSFER * transfer_count;
+    BundleLoad { weight: transfer_count as u32, transfer_count, cost }
+}
+
+#[test]
+fn neither_keys_nor_answers_count_toward_a_rate() {
+    let bounds = FaultBounds::from_validator_count(6).unwrap();
+    let keys = DevelopmentNetwork::generate(bounds, &mut rand::rng());
+    let network = Network::new(keys.genesis).unwrap();
+    let payment_id = TransferId::from_u128(1);
+    let measure_kinds = |kinds: &[Kind]| {
+        let instructions = (1..).zip(kinds).map(|(id, &kind)| Instruction {
+            kind,
+            ..Instruction::new(TransferId::from_u128(id), FLOODER, CurrencyCode(*b"EUR"), 1, &[])
+        });
+        let key = &keys.client_keys[0];
+        BundleLoad::new(&Bundle::sign(&network, BANK, key, 0, instructions.collect(), &[]))
+    };
+    let (key, payment) = (Kind::Key { payment_id }, measure_kinds(&[Kind::Transfer]));
+    assert_eq!(measure_kinds(&[Kind::Transfer, key, key]), payment);
+    let answer = Kind::Accept { payment_id, first_entry: Cursor::default() };
+    assert_eq!(measure_kinds(&[answer]), BundleLoad { transfer_count: 0, cost: 0, ..payment });
+    assert_eq!(measure_kinds(&[Kind::Transfer, answer]).cost, payment.cost);
+}
+
+#[test]
+fn large_bank_precedes_a_lighter_flooder_with_history_or_with_rates() {
+    let is_bank_first = |prepare: fn(&mut DebtorLimit)| {
+        let mut limit = create_limit(120);
+        prepare(&mut limit);
+        limit.record_stored(0, BANK, Digest([0; 32]), build_load(17_000));
+        limit.record_stored(0, FLOODER, Digest([1; 32]), build_load(5000));
+        limit.get_relative_usage(BANK) < limit.get_relative_usage(FLOODER)
+    };
+    assert!(!is_bank_first(|_| ()));
+    assert!(is_bank_first(|x| x.record_certified(BANK, &Digest::ZERO, 100.0)));
+    assert!(is_bank_first(
+        |x| x.set_rate_limits([(BANK, Some(9000)), (FLOODER, Some(900))].into_iter())
+    ));
+}
+
+/// Returns the limit of a gateway whose first round began at 0, with rates of 100 a second.
+fn create_configured_limit() -> DebtorLimit {
+    let mut limit = create_limit(120);
+    limit.set_rate_limits([(BANK, Some(100)), (FLOODER, Some(100))].into_iter());
+    limit.start_round(0, 0);
+    limit
+}
+
+#[test]
+fn debtor_beyond_its_rate_can_still_answer_incoming_payments() {
+    let mut limit = create_configured_limit();
+    limit.record_stored(0, BANK, Digest::ZERO, build_load(500));
+    assert_eq!([true, false].map(|x| limit.is_admitted(0, BANK, x)), [false, true]);
+    limit.charge_credit(BANK, INITIAL_CREDIT_WEIGHT);
+    assert!(!limit.is_admitted(0, BANK, false), "answers need no credit");
+}
+
+#[test]
+fn tokens_of_a_stall_pay_for_its_backlog_until_the_window_ends() {
+    for (backlog_at_s, transfer_count, is_admitted) in
+        [(10, 950, true), (10, 1200, false), (20, 1900, true), (36, 200, false)]
+    {
+        let (mut limit, now_us) = (create_configured_limit(), backlog_at_s * 1_000_000);
+        (10..=backlog_at_s).for_each(|time_s| limit.start_round(time_s * 1_000_000, time_s));
+        limit.record_stored(now_us, BANK, Digest::ZERO, build_load(transfer_count));
+        assert_eq!(limit.is_admitted(now_us, BANK, true), is_admitted, "{transfer_count}");
+    }
+}
+
+#[test]
+fn pause_of_the_gateway_leaves_no_tokens_for_a_debtor_that_used_them_elsewhere() {
+    let (mut limit, now_us) = (create_configured_limit(), 10_000_000);
+    limit.start_round(now_us, 100);
+    limit.record_stored_late(now_us, FLOODER, build_load(5000));
+    assert!(limit.is_admitted(now_us, FLOODER, true));
+    limit.record_stored(now_us, FLOODER, Digest::ZERO, build_load(100));
+    assert!(!limit.is_admitted(now_us, FLOODER, true));
+}
+
+#[test]
+fn credit_limits_a_debtor_only_while_little_of_its_weight_settles() {
+    let mut limit = create_limit(120);
+    let mut times_us = (0..).step_by(100_000);
+    let admitted_counts = [0.3, 0.0, 1.0].map(|settled_fraction| {
+        let submit_bundle = |&now_us: &u64| {
+            let is_admitted = limit.is_admitted(now_us, BANK, true);
+            if is_admitted {
+                limit.charge_credit(BANK, 200.0);
+                let rejected_fraction = 1.0 - settled_fraction;
+                limit.return_credit(
+                    BANK,
+                    200,
+                    BundleEffect { settled_fraction, rejected_fraction },
+                    1,
+                );
+            }
+            is_admitted
+        };
+        times_us.by_ref().take(100).filter(submit_bundle).count()
+    });
+    assert!(matches!(admitted_counts, [100, 5..15, 85..=100]), "{admitted_counts:?}");
+}
+
+/// Returns a limit in round 10, whose window [`FLOODER`] has filled with 100 s of its rate.
+fn create_full_limit() -> DebtorLimit {
+    let mut limit = create_limit(6);
+    limit.start_round(0, 10);
+    (0..200).for_each(|x| limit.record_stored(0, FLOODER, Digest([x; 32]), build_load(5000)));
+    limit
+}
+
+#[test]
+fn full_window_refuses_only_a_debtor_above_its_rate_until_it_is_certified() {
+    let mut limit = create_full_limit();
+    assert!(!limit.is_admitted(0, FLOODER, true) && limit.is_admitted(0, BANK, true));
+    (0..200).for_each(|index| limit.record_certified(FLOODER, &Digest([index; 32]), 0.0));
+    assert!(limit.is_admitted(0, FLOODER, true));
+}
+
+#[test]
+fn debtor_has_its_rate_again_within_two_seconds_of_any_burst() {
+    let mut limit = create_full_limit();
+    limit.start_round(2_000_000, 11);
+    assert!(limit.is_admitted(2_000_000, FLOODER, true));
+}
+
+/// Slow disks make every bundle take 700 ms, although the validators have spare capacity.
+#[test]
+#[should_panic(expected = "a steady load was refused")]
+fn known_issue_slow_rounds_hold_a_large_debtor_to_the_default_rate() {
+    const INTERVAL_MS: u64 = 100;
+    let mut limit = create_limit(6);
+    for step in 0..100 {
+        let now_us = 1000 * INTERVAL_MS * u64::from(step);
+        limit.start_round(now_us, step.into());
+        limit.record_certified(BANK, &Digest([u8::wrapping_sub(step, 7); 32]), 0.0);
+        assert!(step < 50 || limit.is_admitted(now_us, BANK, true), "a steady load was refused");
+        limit.record_stored(now_us, BANK, Digest([step; 32]), build_load(25 * INTERVAL_MS));
+    }
+}
+
+#[test]
+fn bundles_that_are_never_certified_leave_the_window_also_if_the_round_falls() {
+    for round in [10 + MAX_PENDING_ROUNDS, 9] {
+        let mut limit = create_full_limit();
+        limit.record_queued(FLOODER, build_load(1_000_000));
+        limit.start_round(0, round);
+        assert!(limit.is_admitted(0, FLOODER, true), "round {round}");
+    }
+}
