@@ -38,11 +38,14 @@ impl Store {
         is_time_up: impl Fn() -> bool,
     ) -> Result<Option<AccountPage>> {
         let page = self.read_if_certified(first_height, || {
-            let Some(state) = self.load_state((first_height - 1).max(1))? else { return Ok(None) };
+            let Some(state) = self.load_state((first_height - 1).max(1), account)? else {
+                return Ok(None);
+            };
             let start = (first_height > 1).then_some(state);
             let configuration = &self.network.genesis_configuration;
             let mut count =
-                AccountPage::count_earlier_entries(start.as_ref(), configuration, account);
+                AccountPage::count_earlier_entries(start.as_ref(), configuration, account)
+                    .map_err(|_| create_damage_error(RECORDS_NAME, first_height - 1))?;
             let (mut blocks, mut last_height, mut size_bytes) = (Vec::new(), first_height - 1, 0);
             let certified_height = self.get_certified_height();
             while blocks.is_empty() || (blocks.len() < MAX_PAGE_BLOCKS && !is_time_up()) {
@@ -66,15 +69,32 @@ impl Store {
             if last_height < first_height {
                 return Ok(None);
             }
-            Ok(self.load_state(last_height)?.map(|end| AccountPage { start, blocks, end }))
+            Ok(self.load_state(last_height, account)?.map(|end| AccountPage { start, blocks, end }))
         });
         Ok(page?.flatten())
     }
 
-    fn load_state(&self, height: Height) -> Result<Option<CertifiedState>> {
-        let summary = self.history.read_summary(height)?;
-        let Some(state) = self.history.read_state_proof(&summary)? else { return Ok(None) };
-        Ok(Some(CertifiedState { state, proof: self.load_header_proof(summary.header)? }))
+    fn load_state(&self, height: Height, account: AccountId) -> Result<Option<CertifiedState>> {
+        let (summary, block) = (self.history.read_summary(height)?, self.get_cached_block(height));
+        let (state, table) = match block.as_ref().and_then(|block| block.accounts.as_ref()) {
+            Some(accounts) => (accounts.state_proof.clone(), Some(accounts.activity.clone())),
+            None => (self.history.read_state_proof(&summary)?, None),
+        };
+        let Some(state) = state else { return Ok(None) };
+        let table = match table.filter(|_| state.state.rules.is_some()) {
+            None => self.history.read_activity_table(height, &state)?,
+            cached => cached,
+        };
+        let activity = table.and_then(|table| table.prove_account(account));
+        Ok(Some(CertifiedState { state, activity, proof: self.load_header_proof(summary.header)? }))
+    }
+
+    /// Returns the activity of `account` after `height`, or `None` if it does not exist yet.
+    fn load_activity(&self, height: Height, account: AccountId) -> Result<Option<AccountActivity>> {
+        match self.get_cached_block(height).as_ref().and_then(|block| block.accounts.as_ref()) {
+            Some(accounts) => Ok(accounts.activity.get_account(account)),
+            None => Ok(self.history.read_activity(height, account)?),
+        }
     }
 
     /// Returns the first height after `unchanged_height` at which `account`'s entry count differs
@@ -94,9 +114,7 @@ impl Store {
                 if change.1 == count { remaining_count - 1 } else { remaining_count / 2 };
             let height = unchanged_height + max_step.min(step);
             step = step.saturating_mul(4);
-            let proof = self.history.read_state_proof(&self.history.read_summary(height)?)?;
-            let state = proof.ok_or_else(|| create_damage_error(RECORDS_NAME, height))?.state;
-            match state.activity.get(AccountActivity::get_index(account)) {
+            match self.load_activity(height, account)? {
                 Some(activity) if Some(activity.entry_count) != count => {
                     // A single new entry is at `last_height`, and several are at or below it.
                     let height = count.map_or(height, |_| activity.last_height);
@@ -124,7 +142,7 @@ impl Store {
             return Ok(Some(ranges.map(|range| block.prove_range(range)).collect()));
         }
         let record = self.history.read_record(summary)?;
-        let first_positions = record.account_groups.list_first_positions(&summary.header, account);
+        let first_positions = record.list_first_positions(&summary.header, account);
         let mut ranges = Vec::new();
         for span in
             first_positions.chunk_by(|first, second| second - first <= GROUP_ENTRIES + MAX_READ_GAP)

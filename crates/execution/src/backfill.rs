@@ -109,8 +109,7 @@ impl BackfillWriter {
             BatchReference::new(&stored, is_skipped)
         };
         let references = batches.into_iter().zip(are_skipped).map(append_batch).collect();
-        let (writer, balances) = (&mut self.history_writer, ledger.get_balances());
-        writer.append_block(history, &block.block, references, &execution, balances)?;
+        self.history_writer.append_block(history, &block.block, references, &execution, ledger)?;
         Ok(certificate.map_or(Ok(()), |x| history.write_certificate(header.height, &x))?)
     }
 

@@ -9,7 +9,10 @@ use pelham_ledger::{Execution, IdClaim, Ledger, TransferIndex};
 use pelham_storage::{IdIndex, IdLookup, StagedEntries, StorageError};
 use pelham_types::{BatchId, BlockId, FullBlock, HashedBatch, Header, Height};
 
-use crate::{error::Result, executed_block::iter_batches, recent_batches::RecentBatches};
+use crate::{
+    error::Result, executed_block::iter_batches, recent_batches::RecentBatches,
+    replay::get_index_id,
+};
 
 /// Staging loads the memtable slot of the ID that is this many instructions ahead.
 const PREFETCH_DISTANCE: usize = 16;
@@ -70,7 +73,10 @@ impl Branch {
             lookups,
         };
         let execution = ledger.execute_block(block, iter_batches(&contents), &mut index)?;
-        let (header, new_ids) = (execution.header, index.new_ids);
+        let (header, mut new_ids) = (execution.header, index.new_ids);
+        let derived_ids = Vec::from_iter(execution.get_derived_entries().iter().map(get_index_id));
+        let first_sequence = ledger.get_entry_count() - derived_ids.len() as u64;
+        index.committed.stage_new_ids(&mut new_ids, &derived_ids, first_sequence);
         let executed_batches = RecentBatches::from_execution(&contents, &execution);
         self.0.push_back(PreparedBlock {
             ledger,
@@ -98,15 +104,35 @@ impl TransferIndex for BranchIndex<'_> {
     type Error = StorageError;
 
     fn insert_if_absent(&mut self, claim: IdClaim) -> pelham_storage::Result<bool> {
+        let lookups = self.find_lookups(claim);
+        lookups.get(PREFETCH_DISTANCE).inspect(|later| self.committed.prefetch_lookup(later));
+        if !self.are_absent(&lookups[1..=claim.keys.len()])? {
+            return Ok(false);
+        }
+        let (new_ids, ancestors) = (&mut self.new_ids, &self.ancestors);
+        self.committed.stage_if_absent(new_ids, ancestors, &lookups[0], claim.sequence)
+    }
+
+    fn is_absent(&mut self, claim: IdClaim) -> pelham_storage::Result<bool> {
+        let lookups = self.find_lookups(claim);
+        self.are_absent(&lookups[..=claim.keys.len()])
+    }
+}
+
+impl<'a> BranchIndex<'a> {
+    /// Returns the look-ups from that of `claim` on.
+    fn find_lookups(&self, claim: IdClaim) -> &'a [IdLookup] {
         let lookups = &self.lookups[claim.instruction_index..];
         assert_eq!(lookups[0].get_id(), (claim.debtor.0, claim.id.as_u128()), "wrong look-up");
-        lookups.get(PREFETCH_DISTANCE).inspect(|later| self.committed.prefetch_lookup(later));
-        for lookup in &lookups[1..=claim.keys.len()] {
+        lookups
+    }
+
+    fn are_absent(&mut self, lookups: &[IdLookup]) -> pelham_storage::Result<bool> {
+        for lookup in lookups {
             if !self.committed.is_absent(&self.new_ids, &self.ancestors, lookup)? {
                 return Ok(false);
             }
         }
-        let (new_ids, ancestors) = (&mut self.new_ids, &self.ancestors);
-        self.committed.stage_if_absent(new_ids, ancestors, &lookups[0], claim.sequence)
+        Ok(true)
     }
 }

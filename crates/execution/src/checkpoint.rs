@@ -38,7 +38,7 @@ pub struct Checkpoint {
 }
 
 /// The executor's state. The history files are durable up to the ledger's last block.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SavedState {
     pub own_index: ValidatorIndex,
     pub ledger: Ledger,

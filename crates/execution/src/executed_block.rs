@@ -3,28 +3,31 @@
 use std::{num::NonZeroU8, ops::Range, sync::Arc};
 
 use pelham_crypto::merkle::MerkleTree;
-use pelham_ledger::{Balances, Execution};
+use pelham_ledger::{Accounts, Execution, Ledger};
 use pelham_types::{
-    AccountId, Batch, Bundle, Digest, Entry, EntryRange, HashedBatch, Header, Height, Outcome,
+    AccountId, Batch, Bundle, Digest, Entry, EntryRange, HashedBatch, Header, Height,
     peer_protocol::BundleAddress,
 };
+
+use crate::history::BlockRecord;
+
+/// An estimate for two chunks of accounts.
+const MAX_COPIED_BALANCES_PER_ENTRY: usize = 1024;
 
 /// A block's header and entries.
 #[derive(Debug)]
 pub struct ExecutedBlock {
     /// The header.
     pub header: Header,
-    /// The entries, by position.
+    /// The entries, by position. Derived ones follow those of all bundles.
     pub entries: Vec<Entry>,
     /// All bundles in execution order, including those without an entry. Those of a batch
     /// that an earlier block included may be absent.
     pub bundles: Vec<ExecutedBundle>,
-    /// The balances after the block, unless it was rebuilt from the history.
-    pub(crate) balances: Option<Arc<Balances>>,
-    /// The digest of the state that accompanies `balances` under a version 2 header.
-    pub(crate) state_digest: Option<Digest>,
+    /// The accounts after the block, unless it was rebuilt from the history.
+    pub(crate) accounts: Option<Accounts>,
     tree: MerkleTree,
-    /// For each entry, the range of its stored payload within its bundle's payloads.
+    /// For each entry of a bundle, the range of its stored payload within its bundle's payloads.
     payload_ranges: Vec<Range<u32>>,
 }
 
@@ -87,14 +90,14 @@ impl PayloadCommitment {
 }
 
 impl ExecutedBlock {
-    /// Combines `execution` with the `batches` that it executed.
+    /// Combines `execution` with the `batches` that it executed, and the `ledger` after it.
     pub(crate) fn new(
         execution: Execution,
         batches: &[Arc<HashedBatch>],
-        balances: Option<Arc<Balances>>,
+        ledger: Option<&Ledger>,
     ) -> Self {
         let Execution { header, entries, tree, outcomes, state_proof, .. } = execution;
-        let state_digest = state_proof.map(|proof| proof.state.compute_digest());
+        let accounts = ledger.map(|ledger| ledger.get_accounts(state_proof));
         let mut outcomes = outcomes.iter();
         let mut payload_ranges = Vec::with_capacity(entries.len());
         let mut bundles = Vec::new();
@@ -118,16 +121,17 @@ impl ExecutedBlock {
                 payload_length: commitment.payload_length as u32,
             });
         }
-        Self { header, entries, bundles, balances, state_digest, tree, payload_ranges }
+        Self { header, entries, bundles, accounts, tree, payload_ranges }
     }
 
-    /// Rebuilds a block from its `batches` and each instruction's outcome. Returns `None` if the
+    /// Rebuilds a block from its `batches` and its `record`. Returns `None` if the
     /// entries do not match `header`.
     pub(crate) fn rebuild(
         header: Header,
         batches: &[Arc<HashedBatch>],
-        outcomes: Vec<Option<Outcome>>,
+        record: &BlockRecord,
     ) -> Option<Self> {
+        let outcomes = Vec::from_iter(record.iter_outcomes());
         let instructions = iter_bundles(batches).flat_map(|bundle| {
             bundle.instructions.iter().map(|instruction| (bundle.debtor, *instruction))
         });
@@ -137,6 +141,7 @@ impl ExecutedBlock {
                 outcome.map(|outcome| Entry { debtor, instruction, outcome })
             },
         ));
+        entries.extend(record.iter_derived_entries());
         let tree = MerkleTree::new(Entry::hash_leaves(&entries));
         let is_valid = tree.get_root() == header.outcomes_root;
         let (incomplete_bundles, state_proof, id_chain_bytes) = Default::default();
@@ -167,7 +172,7 @@ impl ExecutedBlock {
     }
 
     /// Returns the bundle of the entry at `position`, and the range of the entry's payload within
-    /// the bundle's concatenated payloads.
+    /// the bundle's concatenated payloads. A derived entry has neither.
     pub fn locate_payload(&self, position: u32) -> Option<(PayloadCommitment, Range<usize>)> {
         let range = self.payload_ranges.get(position as usize)?;
         let index = self.bundles.partition_point(|bundle| bundle.positions.end <= position);
@@ -183,11 +188,14 @@ impl ExecutedBlock {
     /// Returns the approximate memory use.
     pub(crate) fn count_bytes(&self) -> usize {
         let entry_bytes = size_of::<Entry>() + 2 * size_of::<Digest>() + size_of::<Range<u32>>();
-        let account_count = self.balances.as_ref().map_or(0, |all| all.get_account_count());
+        // The accounts share all that the block has not changed with those of other blocks.
+        let balance_count =
+            self.accounts.as_ref().map_or(0, |all| all.balances.get_balance_count());
+        let copied_count = balance_count.min(self.entries.len() * MAX_COPIED_BALANCES_PER_ENTRY);
         size_of::<Self>()
             + self.entries.capacity() * entry_bytes
             + self.bundles.capacity() * size_of::<ExecutedBundle>()
-            + account_count * size_of::<i64>()
+            + copied_count * size_of::<i64>()
     }
 }
 

@@ -26,6 +26,11 @@ const MAX_EARLY_CERTIFICATES: usize = 8192;
 const LARGE_LEDGER_ENTRIES: u64 = 250_000_000;
 const LARGE_LEDGER_WEIGHT: u64 = 12;
 
+/// A block counts as this many entries toward the open payments that a checkpoint may write.
+const BLOCK_WORK: u64 = 128;
+/// So many open payments never delay a checkpoint.
+const MIN_CHECKPOINT_WORK: u64 = 1024;
+
 /// Work for the [`Executor`].
 #[derive(Clone, Debug)]
 pub enum ExecutionTask {
@@ -74,6 +79,10 @@ pub struct Executor {
     epoch_number: u32,
     /// The segment of the last queued checkpoint's replay position.
     checkpoint_segment_index: u32,
+    /// The value of [`count_work`] at the last queued checkpoint.
+    checkpoint_work: u64,
+    /// Whether an interval between checkpoints has ended since then.
+    is_checkpoint_due: bool,
     /// False until the first block, because restoring reads the log, which is attached later.
     has_restored_ids: bool,
     history_writer: HistoryWriter,
@@ -105,6 +114,8 @@ impl Executor {
             )?,
             epoch_number: store.network.epoch.get_number(),
             checkpoint_segment_index: state.replay_position.get_segment_index(),
+            checkpoint_work: count_work(&state.ledger),
+            is_checkpoint_due: false,
             store,
             config,
             state,
@@ -176,11 +187,14 @@ impl Executor {
     pub fn start_checkpoint(&mut self) -> Result<()> {
         let (store, point) = (self.store.clone(), SealingPoint::from(&self.state));
         self.checkpoint_segment_index = point.replay_position.get_segment_index();
-        let (sealing_store, bytes) = (store.clone(), self.state.encode());
+        self.checkpoint_work = count_work(&self.state.ledger);
+        self.is_checkpoint_due = false;
+        let (sealing_store, state) = (store.clone(), self.state.clone());
         Ok(self.index.checkpoint_with_listener(
-            bytes.clone(),
             move || {
-                store.history.sync_files().and_then(|()| write_copy(&*store.file_system, &bytes))
+                let bytes = state.encode();
+                store.history.sync_files()?;
+                write_copy(&*store.file_system, &bytes).map(|()| bytes)
             },
             move || *sealing_store.durable_checkpoint.lock() = point,
         )?)
@@ -218,10 +232,14 @@ impl Executor {
         let can_seal_segments = self.config.segment_bytes.is_some()
             && replay_position.get_segment_index() > self.checkpoint_segment_index + 1;
         let is_requested = self.store.is_checkpoint_requested.swap(false, Ordering::Relaxed);
-        if is_requested
-            || can_seal_segments
-            || self.compute_checkpoint_interval() > previous_interval
-        {
+        self.is_checkpoint_due |= self.compute_checkpoint_interval() > previous_interval;
+        // A checkpoint writes every open payment, so it waits for as much work as that is.
+        let ledger = &self.state.ledger;
+        let is_amortized = || {
+            count_work(ledger) - self.checkpoint_work + MIN_CHECKPOINT_WORK
+                >= ledger.count_open_payments()
+        };
+        if is_requested || can_seal_segments || (self.is_checkpoint_due && is_amortized()) {
             self.start_checkpoint()?;
         }
         Ok(header)
@@ -364,7 +382,7 @@ impl Executor {
             BatchReference::new(batch, batch_ids.binary_search(&batch.id).is_err())
         };
         let references = batches.iter().map(build_reference).collect();
-        let (header, balances) = (execution.header, ledger.get_balances().clone());
+        let header = execution.header;
         self.store.publish_configuration(ledger.get_configuration(), &contents);
         *self.store.ledger_time.lock() = ledger.get_time();
         self.store.progress.lock().unauthorized_bundle_count += execution.unauthorized_bundle_count;
@@ -373,10 +391,16 @@ impl Executor {
         self.recent_batches.record_block(header.height, executed_batches);
         self.index.commit_staged(new_ids)?;
         let (history, FullBlock { block, batches: batch_ids }) = (&self.store.history, block);
-        self.history_writer.append_block(history, block, references, &execution, &balances)?;
+        self.history_writer.append_block(
+            history,
+            block,
+            references,
+            &execution,
+            &self.state.ledger,
+        )?;
         self.state.totals = Some(self.history_writer.get_totals());
         self.index.publish();
-        let executed = ExecutedBlock::new(execution, &contents, Some(balances));
+        let executed = ExecutedBlock::new(execution, &contents, Some(&self.state.ledger));
         self.store.publish_block(executed, batch_ids);
         Ok(header)
     }
@@ -413,6 +437,11 @@ impl Executor {
         }
         Ok(())
     }
+}
+
+/// Returns the entries and the blocks of `ledger` so far, in units of entries.
+fn count_work(ledger: &Ledger) -> u64 {
+    ledger.get_entry_count() + BLOCK_WORK * ledger.get_last_block().round
 }
 
 impl StoreJob {

@@ -91,5 +91,5 @@ pub use repair::{CHUNK_LOG_NAMES, ChunkRepair, MissingBatch, RepairedBatch};
 pub use restoration::HistoryRestorer;
 pub use sealing::{SealedCounts, read_sealed_counts};
 pub use slices::ChunkCaches;
-pub use snapshot::{SnapshotHead, SnapshotInstaller};
+pub use snapshot::{SnapshotHead, SnapshotInstaller, SnapshotOffer};
 pub use store::Store;

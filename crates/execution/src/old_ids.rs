@@ -8,7 +8,7 @@
 use pelham_types::{BATCH_WINDOW_ROUNDS, Batch, Height, REPEAT_WINDOW_ROUNDS};
 use rand::Rng;
 
-use crate::{Store, error::Result};
+use crate::{Store, error::Result, replay::get_index_id};
 
 /// One of this many IDs is looked up. On average an author passes this many old IDs per detection.
 const SAMPLE_INTERVAL_IDS: usize = 32;
@@ -58,7 +58,8 @@ impl Store {
             let block = (summary.header.entry_count > 0).then(|| self.load_block(height))?.ok()?;
             let entries = block.entries.iter().zip(summary.get_first_sequence()..);
             Some(Vec::from_iter(entries.map(|(entry, sequence)| {
-                (entry.debtor.0, entry.instruction.id.as_u128(), sequence)
+                let (debtor, id) = get_index_id(entry);
+                (debtor, id, sequence)
             })))
         };
         (height.saturating_sub(RETAINED_HEIGHTS) + 1..height).filter_map(load_ids).flatten()

@@ -156,6 +156,9 @@ impl Store {
             }
             PeerRequest::Slices(queries) => self.read_slices(queries),
             PeerRequest::SnapshotHead => Ok(self.serve_snapshot_head()),
+            PeerRequest::SnapshotParts(ids) if ids.len() <= MAX_REQUEST_ITEMS => {
+                Ok(self.serve_snapshot_parts(ids))
+            }
             PeerRequest::IdLinks(indexes) => self.serve_id_links(indexes),
             PeerRequest::Headers(heights) => self.serve_headers(heights),
             PeerRequest::Bodies { heights, skipped_count } => {

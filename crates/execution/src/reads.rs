@@ -5,14 +5,16 @@ use std::sync::Arc;
 use pelham_crypto::threshold::Certificate;
 use pelham_ledger::Balances;
 use pelham_storage::StorageError;
-use pelham_types::{CertifiedBalances, Digest, Header, HeaderProof, Height, StateProof};
+use pelham_types::{
+    AccountId, CertifiedAccount, CertifiedBalances, Header, HeaderProof, Height, StateProof,
+};
 
 use crate::{
     ExecutedBlock, Store, StoreError,
     error::Result,
     history::{
-        BlockSummary, CERTIFICATES_NAME, FetchedCertificates, RECORDS_NAME,
-        SNAPSHOT_INTERVAL_HEIGHTS, create_damage_error,
+        BlockSummary, CERTIFICATES_NAME, FetchedCertificates, RECORDS_NAME, create_damage_error,
+        get_snapshot_interval,
     },
 };
 
@@ -46,16 +48,26 @@ impl Store {
         let height = height.unwrap_or_else(|| self.get_certified_height());
         self.read_if_certified(height, || {
             let cached = self.get_cached_block(height);
-            let (balances, state_digest) = match cached
-                .and_then(|block| Some((block.balances.clone()?, block.state_digest)))
-            {
-                Some(cached) => cached,
-                None => self.replay_balances(height)?,
-            };
+            let (balances, state_proof) =
+                match cached.as_ref().and_then(|block| block.accounts.as_ref()) {
+                    Some(accounts) => (accounts.balances.clone(), accounts.state_proof.clone()),
+                    None => self.replay_balances(height)?,
+                };
+            let state_digest = state_proof.map(|proof| proof.state.compute_digest());
             let balances = balances.iter_members().map(<[i64]>::to_vec).collect();
             let proof = self.load_header_proof(self.history.read_summary(height)?.header)?;
             Ok(CertifiedBalances { balances, state_digest, proof })
         })
+    }
+
+    /// Returns `account` after the certified height. Returns `None` if it does not exist there, if
+    /// that height precedes rule version 4, and after a restart until a later height is certified.
+    pub fn get_account(&self, account: AccountId) -> Result<Option<CertifiedAccount>> {
+        let Some(block) = self.get_cached_block(self.get_certified_height()) else {
+            return Ok(None);
+        };
+        let proof = self.detect_damage(|| self.load_header_proof(block.header))?;
+        Ok(block.accounts.as_ref().and_then(|accounts| accounts.prove_account(account, proof)))
     }
 
     /// Returns the state after `height`, or `None` if that is not certified or has header version 1.
@@ -158,8 +170,7 @@ impl Store {
         let summary = self.history.read_summary(height)?;
         let record = self.history.read_record(&summary)?;
         let batches = self.load_batches(height, &record.list_executed_batches())?;
-        let block =
-            ExecutedBlock::rebuild(summary.header, &batches, record.iter_outcomes().collect());
+        let block = ExecutedBlock::rebuild(summary.header, &batches, &record);
         let block = Arc::new(block.ok_or_else(|| create_damage_error(RECORDS_NAME, height))?);
         // The cached block replaces the entry table in later reads, which then miss its damage.
         if let Some(last_position) = summary.header.entry_count.checked_sub(1) {
@@ -171,9 +182,8 @@ impl Store {
         Ok(block)
     }
 
-    /// Applies the postings between the last snapshot and `height`. Also returns the
-    /// digest of the state.
-    fn replay_balances(&self, height: Height) -> Result<(Arc<Balances>, Option<Digest>)> {
+    /// Applies the postings between the last snapshot and `height`. Also returns the state.
+    fn replay_balances(&self, height: Height) -> Result<(Balances, Option<StateProof>)> {
         let summary @ BlockSummary { header, totals, .. } = self.history.read_summary(height)?;
         if summary.record_length == 0 {
             // It is the summary of a snapshot, whose totals locate no balances.
@@ -187,15 +197,18 @@ impl Store {
                 self.history.read_record(&summary)?.balances.ok_or_else(create_error)?
             }
         };
-        let base_height = totals.snapshot_height.max(height - height % SNAPSHOT_INTERVAL_HEIGHTS);
+        let base_height =
+            totals.snapshot_height.max(height - height % get_snapshot_interval(&balances));
         for replayed_height in base_height + 1..=height {
-            let block = self.load_block(replayed_height)?;
-            block.entries.iter().for_each(|entry| balances.apply_entry(entry));
+            if self.history.read_summary(replayed_height)?.header.entry_count > 0 {
+                let block = self.load_block(replayed_height)?;
+                block.entries.iter().for_each(|entry| balances.apply_entry(entry));
+            }
         }
-        let state = self.history.read_state_proof(&summary)?.map(|proof| proof.state);
-        if balances.build_tree(state.as_ref()).get_root() != header.balances_root {
+        let proof = self.history.read_state_proof(&summary)?;
+        if balances.commit_root(proof.as_ref().map(|proof| &proof.state)) != header.balances_root {
             return Err(create_error().into());
         }
-        Ok((Arc::new(balances), state.map(|state| state.compute_digest())))
+        Ok((balances, proof))
     }
 }

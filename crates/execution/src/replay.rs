@@ -9,7 +9,7 @@ use std::{borrow::Cow, vec};
 
 use pelham_ledger::{Execution, ExecutionError, IdChain, IdClaim, Ledger, TransferIndex};
 use pelham_storage::{IdIndexReader, IoContext, Result, StorageError};
-use pelham_types::MAX_GROUP_KEYS;
+use pelham_types::{Entry, MAX_GROUP_KEYS};
 
 use crate::{
     BackfillBlock, INDEX_NAME, Store,
@@ -72,6 +72,7 @@ impl Replayer {
         if execution.header != *header {
             return Err(create_damage_error(INDEX_NAME, header.height).into());
         }
+        self.next_ids.by_ref().take(execution.get_derived_entries().len()).for_each(drop);
         correct_id_chain(store, ledger, &execution)?;
         let executed = RecentBatches::from_execution(&batches, &execution);
         self.recent_batches.record_block(header.height, executed);
@@ -100,6 +101,10 @@ impl TransferIndex for ListedIds<'_> {
             && !has_used_key(claim, next_ids, |(debtor, id)| index.get(debtor, id))?;
         Ok(is_new && self.next_ids.next().is_some())
     }
+
+    fn is_absent(&mut self, claim: IdClaim) -> Result<bool> {
+        IndexedIds(&self.store.index).is_absent(claim)
+    }
 }
 
 impl TransferIndex for IndexedIds<'_> {
@@ -109,6 +114,25 @@ impl TransferIndex for IndexedIds<'_> {
         Ok(self.0.get(claim.debtor.0, claim.id.as_u128())? == Some(claim.sequence)
             && !has_used_key(claim, &[], |(debtor, id)| self.0.get(debtor, id))?)
     }
+
+    fn is_absent(&mut self, claim: IdClaim) -> Result<bool> {
+        is_claim_absent(claim, |(debtor, id)| self.0.get(debtor, id))
+    }
+}
+
+/// Returns the pair under which the ID index has `entry`.
+pub fn get_index_id(entry: &Entry) -> IndexId {
+    let (debtor, id) = entry.get_key();
+    (debtor.0, id.as_u128())
+}
+
+/// Implements [`TransferIndex::is_absent`] for an index that also has later entries.
+pub fn is_claim_absent(
+    claim: IdClaim,
+    find_sequence: impl Fn(IndexId) -> Result<Option<u64>>,
+) -> Result<bool> {
+    let sequence = find_sequence((claim.debtor.0, claim.id.as_u128()))?;
+    Ok(sequence.is_none_or(|x| x >= claim.sequence) && !has_used_key(claim, &[], find_sequence)?)
 }
 
 /// Returns whether a key of `claim` has an earlier entry. `next_ids` are those of the entries from the

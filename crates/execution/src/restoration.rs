@@ -224,20 +224,8 @@ impl HistoryRestorer {
         });
         // The neighboring heights may refer to this one for the balances and the state.
         let record = BlockRecord {
-            block: block.block.block.clone(),
-            batches: batches.collect(),
-            outcome_codes: execution
-                .outcomes
-                .into_iter()
-                .map(BlockRecord::encode_outcome)
-                .collect(),
-            balances: Some((**self.ledger.get_balances()).clone()),
-            state_proof: execution.state_proof,
-            account_groups: Default::default(),
-            reserved: 0,
-            writer_id: 0,
-            has_certificate_slot: false,
-            state_delta: None,
+            balances: Some(self.ledger.get_balances().clone()),
+            ..BlockRecord::new(&block.block.block, batches.collect(), &execution, &self.ledger, 0)
         };
         let record_location = log.append_with(|buffer| wire::append_value(buffer, &record));
         let original_totals = history.read_original_summary(header.height).map(|x| x.totals);

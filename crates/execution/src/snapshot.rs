@@ -1,7 +1,7 @@
 //! Serving a snapshot, and turning a downloaded one into a store.
 //!
 //! A snapshot is a certified header, the [`Ledger`] that it commits to, and a prefix of the ID
-//! chain's file. That file only grows, so a validator retains nothing for a download in progress.
+//! chain's file. That file only grows, so a validator retains only a ledger that takes several messages.
 
 use std::{
     collections::VecDeque,
@@ -13,13 +13,13 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_ledger::{IdChain, Ledger};
+use pelham_ledger::{IdChain, Ledger, Part, PartialLedger};
 use pelham_storage::{
     File, FileSystem, IdIndexImporter, IoContext, Log, LogPosition, SegmentedFile, StorageError,
 };
 use pelham_types::{
-    CertifiedHeader, Network, ValidatorIndex,
-    peer_protocol::{MAX_REQUEST_ITEMS, PeerResponse},
+    CertifiedHeader, Height, Network, ValidatorIndex,
+    peer_protocol::{MAX_REQUEST_ITEMS, PartId, PeerResponse},
     wire,
 };
 
@@ -36,6 +36,22 @@ const MAX_UNCERTIFIED_LEDGERS: usize = 16;
 /// Beyond this, a thread syncs the ID chain during the download. One sync at the end stalls the disk.
 const MAX_UNSYNCED_BYTES: usize = 16 << 20;
 
+/// A message ends with the part that takes its parts to this many bytes.
+const MAX_PARTS_BYTES: usize = 1 << 20;
+/// A snapshot that does not fit in one message is offered for this many heights, and then
+/// retained for the downloads in progress, until it is [`RETAINED_OFFER_HEIGHTS`] old.
+const OFFER_HEIGHTS: Height = 64;
+const RETAINED_OFFER_HEIGHTS: Height = 512;
+
+/// A [`SnapshotHead`] in a message. If that has all parts of the ledger, their encodings are equal.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotOffer {
+    /// The header of the snapshot's height.
+    pub certified: CertifiedHeader,
+    /// The state after that height. Only the sender is sure to have the parts that it lacks.
+    pub ledger: PartialLedger,
+}
+
 /// All of a snapshot but the full links of its ID chain.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotHead {
@@ -50,6 +66,8 @@ pub struct SnapshotHead {
 pub(crate) struct SnapshotSource {
     pub head: Option<Arc<SnapshotHead>>,
     uncertified: VecDeque<Ledger>,
+    /// The heads that were offered without some of their parts, oldest first.
+    retained: VecDeque<Arc<SnapshotHead>>,
 }
 
 /// Writes a store that starts at a snapshot. Until [`Self::finish`], it opens as an empty one.
@@ -62,6 +80,10 @@ pub struct SnapshotInstaller {
 }
 
 impl SnapshotHead {
+    fn get_height(&self) -> Height {
+        self.certified.header.height
+    }
+
     /// Returns the number of full links of the ID chain.
     pub fn count_full_links(&self) -> u64 {
         self.ledger.get_entry_count() / IdChain::LINK_ID_COUNT
@@ -69,6 +91,19 @@ impl SnapshotHead {
 }
 
 impl SnapshotSource {
+    fn select_offer(&self) -> Option<Arc<SnapshotHead>> {
+        let newest = self.head.as_ref()?;
+        let retained =
+            self.retained.back().filter(|x| newest.get_height() < x.get_height() + OFFER_HEIGHTS);
+        Some(retained.unwrap_or(newest).clone())
+    }
+
+    fn retain_offer(&mut self, head: Arc<SnapshotHead>) {
+        if self.retained.back().is_none_or(|last| last.get_height() < head.get_height()) {
+            self.retained.push_back(head);
+        }
+    }
+
     pub fn add_ledger(&mut self, ledger: Ledger) {
         if self.uncertified.len() == MAX_UNCERTIFIED_LEDGERS {
             self.uncertified.pop_front();
@@ -79,6 +114,7 @@ impl SnapshotSource {
     /// Records the certificate of an executed header.
     pub fn add_certificate(&mut self, certified: CertifiedHeader) {
         let block = certified.header.get_block_id();
+        self.retained.retain(|head| block.round < head.get_height() + RETAINED_OFFER_HEIGHTS);
         while let Some(ledger) = self.uncertified.pop_front_if(|x| x.get_last_block() <= block) {
             if ledger.get_last_block() == block && ledger.is_state_committed() {
                 self.head = Some(Arc::new(SnapshotHead { certified, ledger }));
@@ -102,8 +138,24 @@ impl Store {
     }
 
     pub(crate) fn serve_snapshot_head(&self) -> PeerResponse {
-        let head = self.snapshot_source.lock().head.clone();
-        PeerResponse::SnapshotHead(head.map(|head| wire::to_bytes(&head).into()))
+        let Some(head) = self.snapshot_source.lock().select_offer() else {
+            return PeerResponse::SnapshotHead(None);
+        };
+        let ids = head.ledger.list_part_ids();
+        let parts = encode_leading_parts(&ids, |id| head.ledger.encode_part(id));
+        if parts.len() < ids.len() {
+            self.snapshot_source.lock().retain_offer(head.clone());
+        }
+        let offer =
+            SnapshotOffer { certified: head.certified, ledger: head.ledger.to_partial(parts) };
+        PeerResponse::SnapshotHead(Some(wire::to_bytes(&offer).into()))
+    }
+
+    pub(crate) fn serve_snapshot_parts(&self, ids: &[PartId]) -> PeerResponse {
+        let heads = self.snapshot_source.lock().retained.clone();
+        let parts =
+            encode_leading_parts(ids, |id| heads.iter().find_map(|x| x.ledger.encode_part(id)));
+        PeerResponse::SnapshotParts(parts.into_iter().map(Into::into).collect())
     }
 
     pub(crate) fn serve_id_links(&self, indexes: &Range<u64>) -> Result<PeerResponse> {
@@ -127,6 +179,17 @@ impl Store {
         }
         Ok(links)
     }
+}
+
+/// Returns the leading parts of `ids` that `encode_part` has, within the limit of one message.
+fn encode_leading_parts(ids: &[PartId], encode_part: impl Fn(PartId) -> Option<Part>) -> Vec<Part> {
+    let mut size_bytes = 0;
+    let encode_next = |id: &PartId| {
+        let part = (size_bytes < MAX_PARTS_BYTES).then(|| encode_part(*id))??;
+        size_bytes += part.len();
+        Some(part)
+    };
+    ids.iter().map_while(encode_next).collect()
 }
 
 impl SnapshotInstaller {

@@ -129,9 +129,19 @@ impl TestChain {
         &self.blocks[height as usize - 1]
     }
 
+    /// Returns the state after the last block.
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
     /// Signs `operation` with the operator's key.
     pub fn sign_operation(&self, operation: Operation) -> TestBundle {
-        let (reference, action) = (format!("{operation:?}"), Action::Change(operation));
+        self.sign_numbered_operation(operation, 0)
+    }
+
+    /// Like [`Self::sign_operation`], with another id for each `number`.
+    pub fn sign_numbered_operation(&self, operation: Operation, number: u64) -> TestBundle {
+        let (reference, action) = (format!("{operation:?} {number}"), Action::Change(operation));
         let proposed =
             ProposedAction { reference, expires_at_ms: u64::MAX, action, approvals: Vec::new() };
         let (bundle, payloads) =

@@ -20,7 +20,7 @@ impl Store {
     /// chain's file. Only the next checkpoint makes either durable, so a crash repeats the work.
     pub(crate) fn rebuild_accumulator(&self, state: &mut SavedState) -> Result<()> {
         let (mut accumulator, mut offset) = (StateAccumulator::default(), IdChain::count_bytes(0));
-        let account_count = state.ledger.get_balances().iter_members().count();
+        let account_count = state.ledger.get_balances().get_member_count();
         let last_height = state.get_executed_height();
         for height in 1..=last_height {
             if height % PROGRESS_INTERVAL_HEIGHTS == 1 {

@@ -146,6 +146,13 @@ impl Gateway {
                 let balances = self.state.require_certified(self.store.get_balances(height))?;
                 ServerMessage::Balances(Box::new(balances))
             }
+            ClientRequest::Account { account, .. } => {
+                if self.store.get_configuration().get_account(account).is_none() {
+                    return Err(Refusal::Invalid(format!("account {account} does not exist")));
+                }
+                let certified = self.state.require_certified(self.store.get_account(account))?;
+                ServerMessage::Account(Box::new(certified))
+            }
             ClientRequest::Configuration { .. } => {
                 let certified = self.store.get_certified_configuration();
                 ServerMessage::Configuration(Box::new(self.state.require_certified(certified)?))
@@ -267,6 +274,7 @@ fn get_required_height(request: &ClientRequest) -> Height {
     match request {
         ClientRequest::Lookup { min_height, .. }
         | ClientRequest::Presence { min_height, .. }
+        | ClientRequest::Account { min_height, .. }
         | ClientRequest::Configuration { min_height } => *min_height,
         ClientRequest::Balances { height, min_height }
         | ClientRequest::Header { height, min_height } => height.unwrap_or(1).max(*min_height),

@@ -19,13 +19,18 @@ pub struct IdClaim<'a> {
     pub sequence: u64,
 }
 
-/// An exact set of transfer IDs.
+/// An exact set of transfer IDs. Execution never claims the ID of a derived entry, which is unique by
+/// construction. An index for look-ups adds those after the block.
 pub trait TransferIndex {
     /// A failure to read or write the set.
     type Error;
 
     /// Adds the ID of `claim` and returns true, unless that or the ID of one of its keys is present.
     fn insert_if_absent(&mut self, claim: IdClaim) -> Result<bool, Self::Error>;
+
+    /// Returns whether no entry before `claim.sequence` has the ID of `claim` or of one of its keys.
+    /// The claim may be that of a later instruction of the current bundle.
+    fn is_absent(&mut self, claim: IdClaim) -> Result<bool, Self::Error>;
 }
 
 /// An index in memory, for checkers and tests.
@@ -36,8 +41,10 @@ impl TransferIndex for MemoryIndex {
     type Error = Infallible;
 
     fn insert_if_absent(&mut self, claim: IdClaim) -> Result<bool, Infallible> {
-        let IdClaim { debtor, id, keys, .. } = claim;
-        Ok(!keys.iter().any(|key| self.0.contains(&(debtor, key.id)))
-            && self.0.insert((debtor, id)))
+        Ok(self.is_absent(claim)? && self.0.insert((claim.debtor, claim.id)))
+    }
+
+    fn is_absent(&mut self, IdClaim { debtor, id, keys, .. }: IdClaim) -> Result<bool, Infallible> {
+        Ok(!keys.iter().map(|key| key.id).chain([id]).any(|id| self.0.contains(&(debtor, id))))
     }
 }

@@ -1,28 +1,41 @@
 //! Block execution.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::MerkleTree;
 use pelham_types::{
-    Batch, BlockId, BlockVersion, Configuration, Digest, Entry, FullBlock, Header, Height,
-    LedgerState, LedgerTime, Network, Outcome, RuleVersion, StateProof, get_latest_rule_version,
+    AccountId, Batch, BlockId, BlockVersion, Configuration, Digest, Entry, FullBlock, Header,
+    Height, LedgerState, LedgerTime, Network, Outcome, Position, RuleVersion, StateProof,
+    get_latest_rule_version,
 };
 
 use crate::{
-    Balances, IdChain, RuleState, StateAccumulator, TransferIndex,
+    Accounts, ActivityTable, Balances, IdChain, RuleState, StateAccumulator, TransferIndex,
     rules::{BlockContext, BlockResults},
+    state::{AccountTable, OpenPayments},
 };
 
-/// The state after some block, except for the [`TransferIndex`].
+/// The state after some block, except for the [`TransferIndex`]. Clones share their tables.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ledger {
+    pub(crate) core: LedgerCore,
+    pub(crate) accounts: AccountTable,
+    pub(crate) open_payments: OpenPayments,
+}
+
+/// All of a [`Ledger`] but the tables whose roots the [`RuleState`] holds.
 ///
 /// Its encoding is part of a snapshot, so [`Self::verify_snapshot`] must cover every field.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Ledger {
+pub(crate) struct LedgerCore {
     network_id: Digest,
     last_header: Option<Header>,
     entry_count: u64,
-    balances: Arc<Balances>,
+    pub balances: Balances,
     accumulator: StateAccumulator,
     format: StateFormat,
     configuration: Arc<Configuration>,
@@ -37,7 +50,7 @@ enum StateFormat {
     /// Also the [`LedgerState`], from the first block of version 2 or 3.
     State,
     /// Also a [`RuleState`], from the first block of version 4.
-    Rules(RuleState),
+    Rules(Box<RuleState>),
 }
 
 /// A block that only a later release can execute.
@@ -86,60 +99,24 @@ pub struct Execution {
     pub id_chain_bytes: Vec<u8>,
 }
 
-impl Ledger {
-    /// Returns the state before the first block.
-    pub fn new(network: &Network) -> Self {
-        let balances = Arc::new(Balances::new(&network.genesis_configuration));
-        Self {
-            network_id: network.id,
-            last_header: None,
-            entry_count: 0,
-            balances,
-            accumulator: StateAccumulator::default(),
-            format: StateFormat::Balances,
-            configuration: network.genesis_configuration.clone(),
-            configuration_digest: network.genesis_configuration.compute_digest(),
-        }
+impl Execution {
+    /// Returns the entries that the ledger has written, which are the last ones.
+    pub fn get_derived_entries(&self) -> &[Entry] {
+        &self.entries[self.entries.partition_point(|entry| !entry.is_derived())..]
     }
+}
 
-    /// Decodes the ledger of a 0.1.0 checkpoint, which lacks the accumulator. The caller must pass
-    /// that to [`Self::set_accumulator`] before it executes a block.
-    pub fn decode_version_1(network: &Network, bytes: &mut &[u8]) -> std::io::Result<Self> {
-        let (network_id, last_header, entry_count, balances) =
-            BorshDeserialize::deserialize(bytes)?;
-        Ok(Self { network_id, last_header, entry_count, balances, ..Self::new(network) })
-    }
-
-    /// Returns a state before the first block that already has the IDs of `accumulator`, for benchmarks.
-    pub fn from_accumulator(network: &Network, accumulator: StateAccumulator) -> Self {
-        let entry_count = accumulator.build_state(Digest::ZERO, None).entry_count;
-        Self { entry_count, accumulator, ..Self::new(network) }
-    }
-
-    /// Replaces the accumulator.
-    pub fn set_accumulator(&mut self, accumulator: StateAccumulator) {
-        self.accumulator = accumulator;
-    }
-
-    /// Returns the last header if it commits to all of this untrusted state, and otherwise `None`.
-    /// The caller verifies that header's certificate.
+impl LedgerCore {
     pub fn verify_snapshot(&self, network: &Network) -> Option<Header> {
         let (header, state) = (self.last_header?, self.get_state()?);
         let is_valid = self.network_id == network.id
             && self.entry_count == state.entry_count
             && self.configuration_digest == self.configuration.compute_digest()
-            && !self.configuration.currencies.is_empty()
             && self.balances.has_layout(&self.configuration)
-            && self.balances.build_tree(Some(&state)).get_root() == header.balances_root;
+            && self.balances.clone().commit_root(Some(&state)) == header.balances_root;
         is_valid.then_some(header)
     }
 
-    /// Returns whether the last header has version 2.
-    pub fn is_state_committed(&self) -> bool {
-        self.format != StateFormat::Balances
-    }
-
-    /// Returns the state of the current rules, or `None` before the first block of version 4.
     pub fn get_rule_state(&self) -> Option<&RuleState> {
         match &self.format {
             StateFormat::Rules(state) => Some(state),
@@ -147,55 +124,152 @@ impl Ledger {
         }
     }
 
+    fn get_state(&self) -> Option<LedgerState> {
+        let activity = self.accumulator.get_activity();
+        let rules =
+            self.get_rule_state().map(|state| state.compute_commitment(activity.compute_root()));
+        let build_state = || self.accumulator.build_state(self.configuration_digest, rules);
+        (self.format != StateFormat::Balances).then(build_state)
+    }
+}
+
+impl Ledger {
+    /// Returns the state before the first block.
+    pub fn new(network: &Network) -> Self {
+        let core = LedgerCore {
+            network_id: network.id,
+            last_header: None,
+            entry_count: 0,
+            balances: Balances::new(&network.genesis_configuration),
+            accumulator: StateAccumulator::default(),
+            format: StateFormat::Balances,
+            configuration: network.genesis_configuration.clone(),
+            configuration_digest: network.genesis_configuration.compute_digest(),
+        };
+        Self { core, accounts: AccountTable::default(), open_payments: OpenPayments::default() }
+    }
+
+    /// Decodes the ledger of a 0.1.0 checkpoint, which lacks the accumulator. The caller must pass
+    /// that to [`Self::set_accumulator`] before it executes a block.
+    pub fn decode_version_1(network: &Network, bytes: &mut &[u8]) -> std::io::Result<Self> {
+        let (network_id, last_header, entry_count, balances) =
+            BorshDeserialize::deserialize(bytes)?;
+        let initial = Self::new(network);
+        let core = LedgerCore { network_id, last_header, entry_count, balances, ..initial.core };
+        Ok(Self { core, ..initial })
+    }
+
+    /// Returns a state before the first block that already has the IDs of `accumulator`, for benchmarks.
+    pub fn from_accumulator(network: &Network, accumulator: StateAccumulator) -> Self {
+        let entry_count = accumulator.build_state(Digest::ZERO, None).entry_count;
+        let initial = Self::new(network);
+        Self { core: LedgerCore { entry_count, accumulator, ..initial.core }, ..initial }
+    }
+
+    /// Replaces the accumulator.
+    pub fn set_accumulator(&mut self, accumulator: StateAccumulator) {
+        self.core.accumulator = accumulator;
+    }
+
+    /// Returns the last header if it commits to all of this untrusted state, and otherwise `None`.
+    /// The caller verifies that header's certificate.
+    pub fn verify_snapshot(&self, network: &Network) -> Option<Header> {
+        self.core.verify_snapshot(network)
+    }
+
+    /// Returns whether the last header has version 2.
+    pub fn is_state_committed(&self) -> bool {
+        self.core.format != StateFormat::Balances
+    }
+
+    /// Returns the state of the current rules, or `None` before the first block of version 4.
+    pub fn get_rule_state(&self) -> Option<&RuleState> {
+        self.core.get_rule_state()
+    }
+
     /// Returns the state that the last header commits to, or `None` if it has version 1.
     pub fn get_state(&self) -> Option<LedgerState> {
-        let rules = self.get_rule_state().map(RuleState::compute_commitment);
-        let build_state = || self.accumulator.build_state(self.configuration_digest, rules);
-        self.is_state_committed().then(build_state)
+        self.core.get_state()
     }
 
     /// Returns the time of the last executed block.
     pub fn get_time(&self) -> LedgerTime {
         LedgerTime {
-            time_ms: self.last_header.map_or(0, |header| header.time_ms),
+            time_ms: self.core.last_header.map_or(0, |header| header.time_ms),
             reset_height: self.get_rule_state().map_or(0, |state| state.clock.get_reset_height()),
         }
     }
 
     /// Returns the current members, currencies and keys.
     pub fn get_configuration(&self) -> &Arc<Configuration> {
-        &self.configuration
+        &self.core.configuration
     }
 
     /// Returns the end of the ID chain.
     pub fn get_id_chain(&self) -> &IdChain {
-        self.accumulator.get_id_chain()
+        self.core.accumulator.get_id_chain()
     }
 
     /// Returns the id of the network to which this ledger belongs.
     pub fn get_network_id(&self) -> Digest {
-        self.network_id
+        self.core.network_id
     }
 
     /// Returns the header of the last executed block.
     pub fn get_last_header(&self) -> Option<Header> {
-        self.last_header
+        self.core.last_header
     }
 
     /// Returns the last executed block, or the genesis block.
     pub fn get_last_block(&self) -> BlockId {
-        let genesis = BlockId { round: 0, digest: self.network_id };
-        self.last_header.as_ref().map_or(genesis, Header::get_block_id)
+        let genesis = BlockId { round: 0, digest: self.core.network_id };
+        self.core.last_header.as_ref().map_or(genesis, Header::get_block_id)
     }
 
     /// Returns the number of entries in all blocks, which is the next entry's sequence number.
     pub fn get_entry_count(&self) -> u64 {
-        self.entry_count
+        self.core.entry_count
     }
 
-    /// Returns the current balances. Execution never changes a copy that the caller retains.
-    pub fn get_balances(&self) -> &Arc<Balances> {
-        &self.balances
+    /// Returns the booked balances.
+    pub fn get_balances(&self) -> &Balances {
+        &self.core.balances
+    }
+
+    /// Returns the number of each account's entries.
+    pub fn get_activity(&self) -> &ActivityTable {
+        self.core.accumulator.get_activity()
+    }
+
+    /// Returns the accounts after the last block, whose execution has given `state_proof`.
+    pub fn get_accounts(&self, state_proof: Option<StateProof>) -> Accounts {
+        let (balances, activity) = (self.get_balances().clone(), self.get_activity().clone());
+        Accounts { balances, activity, state_proof, states: self.accounts.clone() }
+    }
+
+    /// Returns the number of reserved and queued payments.
+    pub fn count_open_payments(&self) -> u64 {
+        self.accounts.0.iter_cells().map(|account| u64::from(account.open_payment_count)).sum()
+    }
+
+    /// Returns whether the reserved amounts are those of the open payments, and within the booked
+    /// balances. It reads all of both.
+    pub fn has_consistent_reservations(&self) -> bool {
+        let mut sums = BTreeMap::<_, i128>::new();
+        for payment in self.open_payments.iter_payments() {
+            let sum = sums.entry((payment.terms.debtor, payment.terms.currency)).or_default();
+            *sum += i128::from(payment.get_reserved_amount());
+        }
+        let are_equal =
+            (0..).map(AccountId).zip(self.accounts.0.iter_cells()).all(|(member, state)| {
+                state.positions.iter().all(|&Position { currency, reserved, .. }| {
+                    sums.remove(&(member, currency)).unwrap_or(0) == reserved.into()
+                        && Some(reserved) <= self.get_balances().get_balance(member, currency)
+                })
+            });
+        are_equal
+            && sums.is_empty()
+            && self.open_payments.iter_payments().count() as u64 == self.count_open_payments()
     }
 
     /// Executes `block` on `batches`. They may omit one that an earlier block has executed completely.
@@ -212,28 +286,30 @@ impl Ledger {
         assert_eq!(block.get_parent_id(), self.get_last_block(), "blocks must execute in order");
         let block_version = self.select_rules(full_block)?;
         let parent_time_ms = self.get_time().time_ms;
-        let mut rule_state = match &mut self.format {
-            StateFormat::Rules(state) => Some(state),
+        let mut rule_state = match &mut self.core.format {
+            StateFormat::Rules(state) => Some(&mut **state),
             _ => None,
         };
         let time_ms = match &mut rule_state {
             Some(state) => {
-                let bounds = self.configuration.committee.epoch.validator_set.get_bounds();
+                let bounds = self.core.configuration.committee.epoch.validator_set.get_bounds();
                 state.clock.advance_time(block.round, parent_time_ms, bounds, batches.clone())
             }
             None => parent_time_ms.max(block.timestamp_ms),
         };
         let bundles = batches.flat_map(|batch| &batch.bundles);
         let instruction_count = bundles.clone().map(|bundle| bundle.instructions.len()).sum();
-        let parent_configuration = self.configuration.clone();
-        let mut context = BlockContext {
-            network_id: self.network_id,
+        let parent_configuration = self.core.configuration.clone();
+        let context = BlockContext {
+            network_id: self.core.network_id,
             block: block_id,
             block_version,
             time_ms,
-            first_sequence: self.entry_count,
-            balances: &mut self.balances,
-            configuration: &mut self.configuration,
+            first_sequence: self.core.entry_count,
+            balances: &mut self.core.balances,
+            accounts: &mut self.accounts,
+            open_payments: &mut self.open_payments,
+            configuration: &mut self.core.configuration,
             rule_state,
             index,
             results: BlockResults {
@@ -241,13 +317,11 @@ impl Ledger {
                 outcomes: Vec::with_capacity(instruction_count),
                 ..BlockResults::default()
             },
+            decisions: Vec::new(),
         };
-        for (bundle_index, bundle) in bundles.enumerate() {
-            context.execute_bundle(bundle_index, bundle).map_err(ExecutionError::Index)?;
-        }
-        let results = context.results;
-        if !Arc::ptr_eq(&self.configuration, &parent_configuration) {
-            self.configuration_digest = self.configuration.compute_digest();
+        let results = context.execute_bundles(bundles).map_err(ExecutionError::Index)?;
+        if !Arc::ptr_eq(&self.core.configuration, &parent_configuration) {
+            self.core.configuration_digest = self.core.configuration.compute_digest();
         }
         Ok(self.commit_results(block_id, full_block.batches.len(), time_ms, results))
     }
@@ -257,18 +331,20 @@ impl Ledger {
         let height = block.block.round;
         let version = block.block.find_version(&block.batches);
         let version = version.ok_or(UpgradeRequired::BlockVersion { height })?;
-        let rule_version = self.configuration.rule_version;
+        let rule_version = self.core.configuration.rule_version;
         if rule_version > get_latest_rule_version() {
             return Err(UpgradeRequired::RuleVersion { height, rule_version });
         }
-        match (&mut self.format, version) {
+        match (&mut self.core.format, version) {
             (StateFormat::Rules(state), _) => {
                 state.rule_version = rule_version;
                 return Ok(BlockVersion::V4);
             }
             (_, BlockVersion::V1) => {}
-            (_, BlockVersion::V2 | BlockVersion::V3) => self.format = StateFormat::State,
-            (_, BlockVersion::V4) => self.format = StateFormat::Rules(RuleState::new()),
+            (_, BlockVersion::V2 | BlockVersion::V3) => self.core.format = StateFormat::State,
+            (_, BlockVersion::V4) => {
+                self.core.format = StateFormat::Rules(RuleState::new(height).into())
+            }
         }
         Ok(version)
     }
@@ -283,16 +359,17 @@ impl Ledger {
     ) -> Execution {
         let BlockResults { entries, outcomes, unauthorized_bundle_count, incomplete_bundles } =
             results;
-        self.entry_count += entries.len() as u64;
+        self.core.entry_count += entries.len() as u64;
         let tree = MerkleTree::new(Entry::hash_leaves(&entries));
-        let account_count = self.balances.iter_members().count();
+        let account_count = self.core.balances.get_member_count();
         let id_chain_bytes =
-            self.accumulator.add_block(block.round, account_count, batch_count, &entries);
-        let (balances_root, state_proof) = self.prove_state();
+            self.core.accumulator.add_block(block.round, account_count, batch_count, &entries);
+        let (balances_root, state_proof) = self.commit_state();
         let header = Header {
             height: block.round,
-            previous_header: (self.last_header)
-                .map_or(self.network_id, |header| header.compute_digest(&self.network_id)),
+            previous_header: (self.core.last_header).map_or(self.core.network_id, |header| {
+                header.compute_digest(&self.core.network_id)
+            }),
             block_digest: block.digest,
             time_ms,
             entry_count: u32::try_from(entries.len())
@@ -300,7 +377,7 @@ impl Ledger {
             outcomes_root: tree.get_root(),
             balances_root,
         };
-        self.last_header = Some(header);
+        self.core.last_header = Some(header);
         Execution {
             header,
             entries,
@@ -313,16 +390,19 @@ impl Ledger {
         }
     }
 
-    /// Returns the current `balances_root`, and the state under it.
-    fn prove_state(&self) -> (Digest, Option<StateProof>) {
-        let state = self.get_state();
-        let tree = self.balances.build_tree(state.as_ref());
-        let index = tree.get_leaf_count() - 1;
-        let build_proof = |state| StateProof {
-            state,
-            account_count: index as u32,
-            merkle_path: tree.prove_range(index..index + 1),
+    /// Hashes what the block has changed. Returns the `balances_root`, and the state under it.
+    fn commit_state(&mut self) -> (Digest, Option<StateProof>) {
+        if let StateFormat::Rules(state) = &mut self.core.format {
+            self.accounts.0.commit_rows();
+            state.accounts_root = self.accounts.0.compute_root(None);
+            state.open_payments_root = self.open_payments.commit_root();
+        }
+        let (state, balances) = (self.core.get_state(), &mut self.core.balances);
+        let (root, index) = (balances.commit_root(state.as_ref()), balances.get_member_count());
+        let build_proof = |state| {
+            let merkle_path = balances.prove_leaf(index, &state);
+            StateProof { state, account_count: index as u32, merkle_path }
         };
-        (tree.get_root(), state.map(build_proof))
+        (root, state.map(build_proof))
     }
 }

@@ -12,22 +12,25 @@
 //!    Its keys get entries if that outcome [takes them](pelham_types::Outcome::takes_keys).
 //! 4. An entry's [postings](pelham_types::Entry::get_postings) change the balances.
 //!
+//! The ledger then adds its own, [derived](pelham_types::Entry::is_derived) entries: the final
+//! outcomes of reserved and queued payments, and reports.
+//!
 //! Blocks before the first of version 4 keep the rules of their release. The header commits to the
 //! entries, the resulting balances and the [`pelham_types::LedgerState`]. The caller has verified the
 //! bundles' signatures and structure.
 
 #![forbid(unsafe_code)]
 
-mod accumulator;
-mod balances;
 mod id_chain;
 mod index;
 mod ledger;
+mod parts;
 mod rules;
+mod state;
 
-pub use accumulator::StateAccumulator;
-pub use balances::Balances;
 pub use id_chain::IdChain;
 pub use index::{IdClaim, MemoryIndex, TransferIndex};
 pub use ledger::{Execution, ExecutionError, Ledger, UpgradeRequired};
-pub use rules::RuleState;
+pub use parts::{LedgerBuilder, Part, PartialLedger};
+pub use rules::{MAX_BLOCK_EXPIRIES, MAX_OFFSETTING_STEPS, OFFSETTING_STEPS_PER_MS, RuleState};
+pub use state::{Accounts, ActivityTable, Balances, StateAccumulator};

@@ -261,13 +261,15 @@ proptest! {
             let rows = fixture.ledger.get_balances().iter_members();
             let state_proof = state_proof.unwrap();
             prop_assert_eq!(state_proof.verify(&header), Ok(()));
-            let state = state_proof.state;
+            let state = &state_proof.state;
             let expected_root = CertifiedBalances::compute_root(rows, Some(state.compute_digest()));
             prop_assert_eq!(header.balances_root, expected_root);
             all_entries.extend(entries.iter().map(|entry| (header.height, *entry)));
             prop_assert_eq!(state.id_digest, compute_id_digest(&all_entries));
             for account in (0..MEMBER_COUNT).map(AccountId).chain([OPERATOR]) {
-                prop_assert_eq!(state.get_activity(account), compute_activity(&all_entries, account));
+                let proof = fixture.ledger.get_activity().prove_account(account);
+                let activity = state_proof.verify_activity(account, proof.as_ref());
+                prop_assert_eq!(activity, Ok(Some(compute_activity(&all_entries, account))));
             }
             links.extend(id_chain_bytes);
             prop_assert_eq!(links.len() as u64, IdChain::count_bytes(state.entry_count));

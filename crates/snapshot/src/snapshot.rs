@@ -7,28 +7,37 @@ use pelham_ledger::IdChain;
 use pelham_storage::FileSystem;
 use pelham_types::{
     MemberSet,
-    peer_protocol::{PeerRequest, PeerResponse},
+    peer_protocol::{MAX_REQUEST_ITEMS, PeerRequest, PeerResponse},
 };
 
 use crate::{
     Download, DownloadSetup, DownloadStatus, OutgoingRequest,
-    head::HeadSelection,
+    head::{Candidate, HeadSelection},
     id_links::IdLinks,
     requests::{Requests, Verdict},
 };
 
 /// The number of peers that are asked for their snapshot at a time.
 const CONCURRENT_HEAD_REQUESTS: usize = 16;
+/// A peer has this long to deliver the missing parts of its snapshot, plus the time for each part.
+const PARTS_TIMEOUT_US: u64 = 10_000_000;
+const PART_TIMEOUT_US: u64 = 100_000;
 
 #[derive(Clone, PartialEq)]
 enum Subject {
     Head(usize),
+    Parts,
     Links(Range<u64>),
 }
 
 enum Stage {
-    Selecting(HeadSelection),
-    Loading(SnapshotHead, IdLinks),
+    Selecting(Box<HeadSelection>),
+    /// Fetches the candidate's missing parts until `deadline_us`.
+    Assembling {
+        candidate: Box<Candidate>,
+        deadline_us: u64,
+    },
+    Loading(Box<SnapshotHead>, IdLinks),
     Finished,
 }
 
@@ -38,6 +47,8 @@ pub struct SnapshotDownload {
     piece_link_count: u64,
     requests: Requests<Subject>,
     stage: Stage,
+    /// The peers that have not delivered the parts of their snapshots in time.
+    ignored_peers: MemberSet,
     installer: Option<SnapshotInstaller>,
     stored_count: u64,
     total_count: Option<u64>,
@@ -54,23 +65,56 @@ impl SnapshotDownload {
             piece_link_count: config.snapshot_piece_link_count,
             requests: Requests::new(&setup),
             setup,
-            stage: Stage::Selecting(HeadSelection::default()),
+            stage: Stage::Selecting(Box::default()),
+            ignored_peers: MemberSet::default(),
             installer: Some(SnapshotInstaller::create(file_system, config)?),
             stored_count: 0,
             total_count: None,
         })
     }
 
-    fn start_loading(&mut self, head: Option<SnapshotHead>) {
-        let Some(head) = head else {
-            tracing::info!("no peer offers a snapshot; the ledger is executed from height 1");
-            self.stage = Stage::Finished;
-            return;
-        };
+    /// Goes on to the next stage if the current one has ended.
+    fn advance_stage(&mut self, now_us: u64) {
+        if let Stage::Selecting(selection) = &mut self.stage
+            && selection.is_decided(&self.setup, now_us)
+        {
+            self.stage = match selection.highest.take().map(Box::new) {
+                Some(candidate) => {
+                    let part_count = candidate.ledger.iter_missing_parts().count() as u64;
+                    let deadline_us = now_us + PARTS_TIMEOUT_US + part_count * PART_TIMEOUT_US;
+                    Stage::Assembling { candidate, deadline_us }
+                }
+                None if self.ignored_peers.is_empty() => {
+                    tracing::info!(
+                        "no peer offers a snapshot; the ledger is executed from height 1"
+                    );
+                    Stage::Finished
+                }
+                None => {
+                    self.ignored_peers = MemberSet::default();
+                    Stage::Selecting(Box::default())
+                }
+            };
+        }
+        let Stage::Assembling { candidate, deadline_us } = &self.stage else { return };
+        if candidate.ledger.iter_missing_parts().next().is_none() {
+            let ledger = candidate.ledger.clone().build_ledger().expect("no part is missing");
+            self.start_loading(SnapshotHead { certified: candidate.certified, ledger });
+        } else if now_us >= *deadline_us {
+            tracing::warn!(
+                peer = candidate.peer.0,
+                "a peer has not sent its snapshot; choosing again"
+            );
+            self.ignored_peers.insert(candidate.peer);
+            self.stage = Stage::Selecting(HeadSelection::new(self.ignored_peers).into());
+        }
+    }
+
+    fn start_loading(&mut self, head: SnapshotHead) {
         let (height, id_count) = (head.certified.header.height, head.ledger.get_entry_count());
         tracing::info!(height, id_count, "loading a snapshot");
         let links = IdLinks::new(&head, self.piece_link_count);
-        (self.stage, self.total_count) = (Stage::Loading(head, links), Some(id_count));
+        (self.stage, self.total_count) = (Stage::Loading(head.into(), links), Some(id_count));
     }
 }
 
@@ -80,6 +124,14 @@ impl Download for SnapshotDownload {
         let verdict = match (&mut self.stage, request.subject.clone(), response) {
             (Stage::Selecting(selection), _, PeerResponse::SnapshotHead(head)) => {
                 selection.add_answer(&self.setup, now_us, request.peer, head.as_deref())
+            }
+            (Stage::Assembling { candidate, .. }, _, PeerResponse::SnapshotParts(parts))
+                if request.peer == candidate.peer && !parts.is_empty() =>
+            {
+                match parts.iter().all(|part| candidate.ledger.add_part(part)) {
+                    true => Verdict::Useful(1),
+                    false => Verdict::False,
+                }
             }
             (Stage::Loading(_, links), Subject::Links(indexes), PeerResponse::IdLinks(bytes)) => {
                 links.add_piece(indexes, request.peer, bytes)
@@ -101,12 +153,7 @@ impl Download for SnapshotDownload {
 
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest> {
         self.requests.expire_requests(now_us);
-        if let Stage::Selecting(selection) = &mut self.stage
-            && selection.is_decided(&self.setup, now_us)
-        {
-            let head = selection.highest.take();
-            self.start_loading(head);
-        }
+        self.advance_stage(now_us);
         match &self.stage {
             Stage::Selecting(selection) => (0..CONCURRENT_HEAD_REQUESTS).for_each(|index| {
                 let excluded = selection
@@ -122,6 +169,17 @@ impl Download for SnapshotDownload {
                     request,
                 );
             }),
+            Stage::Assembling { candidate, .. } => {
+                let ids = candidate.ledger.iter_missing_parts().take(MAX_REQUEST_ITEMS).collect();
+                let excluded =
+                    self.setup.iter_peers().filter(|peer| *peer != candidate.peer).collect();
+                self.requests.start_request(
+                    now_us,
+                    Subject::Parts,
+                    excluded,
+                    PeerRequest::SnapshotParts(ids),
+                );
+            }
             Stage::Loading(_, links) => links.iter_missing_pieces().for_each(|indexes| {
                 let (subject, request) =
                     (Subject::Links(indexes.clone()), PeerRequest::IdLinks(indexes));
@@ -144,7 +202,7 @@ impl Download for SnapshotDownload {
             self.stored_count +=
                 (bytes.len() / IdChain::LINK_BYTES) as u64 * IdChain::LINK_ID_COUNT;
         } else if let Some(installer) = self.installer.take_if(|_| links.is_verified()) {
-            installer.finish(&self.setup.network, self.setup.own_index, head.clone())?;
+            installer.finish(&self.setup.network, self.setup.own_index, (**head).clone())?;
             tracing::info!(height = head.certified.header.height, "loaded the snapshot");
             (self.stored_count, self.stage) = (head.ledger.get_entry_count(), Stage::Finished);
         } else {

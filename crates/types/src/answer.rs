@@ -103,17 +103,3 @@ impl fmt::Debug for ReasonCode {
         fmt::Display::fmt(self, formatter)
     }
 }
-
-/// A [`Cursor`] in JSON.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Cursor", deny_unknown_fields)]
-pub(crate) struct CursorFields {
-    height: u64,
-    position: u32,
-}
-
-impl std::hash::Hash for Cursor {
-    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        (self.height, self.position).hash(state);
-    }
-}

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountActivity, AccountId, Bundle, CertifiedBalances, CertifiedConfiguration, Configuration,
-    Digest, EntryRange, HeaderProof, Height, Instruction, Receipt, StateProof, TransferId,
+    AccountActivity, AccountId, ActivityProof, Bundle, CertifiedAccount, CertifiedBalances,
+    CertifiedConfiguration, Configuration, Digest, EntryRange, HeaderProof, Height, Instruction,
+    ProofError, Receipt, StateProof, TransferId,
 };
 
 /// The largest request: a full bundle with its payloads.
@@ -41,8 +43,21 @@ pub const MAX_PAGE_PAYLOAD_BYTES: usize = 1024 * 1024;
 
 /// A point in the ledger's order.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
 )]
+#[serde(deny_unknown_fields)]
 pub struct Cursor {
     /// The block's height.
     pub height: Height,
@@ -115,6 +130,8 @@ pub enum ClientRequest {
     /// Like a `Header` without a height, but first waits up to 1 s for the certificates of the
     /// headers that the validator has signed. Another validator may have combined them already.
     SignedHeader,
+    /// Returns one account's balances, reserved amounts and controls at the highest certified height.
+    Account { account: AccountId, min_height: Height },
 }
 
 impl ClientRequest {
@@ -139,6 +156,8 @@ pub struct BlockEntries {
 pub struct CertifiedState {
     /// The state and its Merkle path.
     pub state: StateProof,
+    /// The activity of the page's account, if `state` has only the root of all.
+    pub activity: Option<ActivityProof>,
     /// The block's header and its certificate.
     pub proof: HeaderProof,
 }
@@ -156,9 +175,9 @@ pub struct AccountPage {
 
 impl CertifiedState {
     /// Returns the number of `account`'s entries so far, or `None` if it does not exist yet.
-    pub fn count_entries(&self, account: AccountId) -> Option<u64> {
-        let activity = self.state.state.activity.get(AccountActivity::get_index(account));
-        activity.map(|activity| activity.entry_count)
+    pub fn count_entries(&self, account: AccountId) -> Result<Option<u64>, ProofError> {
+        let activity = self.state.verify_activity(account, self.activity.as_ref())?;
+        Ok(activity.map(|activity| activity.entry_count))
     }
 }
 
@@ -169,9 +188,9 @@ impl AccountPage {
         start: Option<&CertifiedState>,
         genesis: &Configuration,
         account: AccountId,
-    ) -> Option<u64> {
+    ) -> Result<Option<u64>, ProofError> {
         let is_in_genesis = AccountActivity::get_index(account) <= genesis.members.len();
-        start.map_or(is_in_genesis.then_some(0), |start| start.count_entries(account))
+        start.map_or(Ok(is_in_genesis.then_some(0)), |start| start.count_entries(account))
     }
 }
 
@@ -209,6 +228,8 @@ pub enum ServerMessage {
     PushedPayloads(Vec<(Instruction, Bytes)>),
     /// Answers `Configuration`, or tells a subscriber of a change.
     Configuration(Box<CertifiedConfiguration>),
+    /// Answers `Account`.
+    Account(Box<CertifiedAccount>),
     /// Answers `AccountEntries`.
     AccountEntries(Box<AccountPage>),
     /// Answers `Presence`, in request order, as of `certified_height` or later.

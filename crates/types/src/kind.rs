@@ -69,34 +69,17 @@ pub enum Kind {
     },
     /// Settles the reservation `payment_id` at `first_entry`, whose debtor is this instruction's
     /// creditor, and whose currency and amount this instruction repeats.
-    Accept {
-        payment_id: TransferId,
-        #[serde(with = "crate::answer::CursorFields")]
-        first_entry: Cursor,
-    },
+    Accept { payment_id: TransferId, first_entry: Cursor },
     /// Releases such a reservation.
-    Reject {
-        payment_id: TransferId,
-        #[serde(with = "crate::answer::CursorFields")]
-        first_entry: Cursor,
-        reason_code: ReasonCode,
-    },
+    Reject { payment_id: TransferId, first_entry: Cursor, reason_code: ReasonCode },
     /// Takes the debtor's payment `payment_id` at `first_entry` out of the queue. The instruction
     /// repeats its creditor, currency and amount.
-    Cancel {
-        payment_id: TransferId,
-        #[serde(with = "crate::answer::CursorFields")]
-        first_entry: Cursor,
-    },
+    Cancel { payment_id: TransferId, first_entry: Cursor },
     /// Sets `control` on the debtor's account.
     SetControl { control: Control },
     /// The final outcome of the reserved or queued payment at `first_entry`, whose id, parties,
     /// currency and amount it repeats. Only the ledger writes this and the next three kinds.
-    Completion {
-        #[serde(with = "crate::answer::CursorFields")]
-        first_entry: Cursor,
-        reason_code: Option<ReasonCode>,
-    },
+    Completion { first_entry: Cursor, reason_code: Option<ReasonCode> },
     /// The debtor's postings in one currency on a business day. The amount is its closing balance.
     DayTotals { business_date: u32, turnover: Turnover },
     /// The end of the business day that is `business_date` days after 1970-01-01.

@@ -103,7 +103,9 @@ pub use rule_version::simulate_later_release;
 pub use rule_version::{
     FIRST_RULE_VERSION, RuleActivation, RuleActivationError, RuleVersion, get_latest_rule_version,
 };
-pub use state::{AccountActivity, CertifiedBalances, LedgerState, RuleCommitment, StateProof};
+pub use state::{
+    AccountActivity, ActivityProof, CertifiedBalances, LedgerState, RuleCommitment, StateProof,
+};
 pub use statement::{CastVote, Evidence, SignedVotes, Statement};
 pub use tally::Tally;
 pub use time::{ClockReading, LedgerTime};

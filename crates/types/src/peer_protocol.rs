@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use pelham_crypto::{erasure::Chunk, threshold::Certificate};
 
-use crate::{Batch, BatchId, BlockId, CertifiedHeader, FullBlock, Header, Height};
+use crate::{Batch, BatchId, BlockId, CertifiedHeader, Digest, FullBlock, Header, Height};
 
 /// The most blocks in one response.
 pub const MAX_RESPONSE_BLOCKS: usize = 128;
@@ -42,6 +42,26 @@ pub struct SliceQuery {
     pub address: BundleAddress,
     /// Byte ranges of the chunk, each of which must be within it.
     pub ranges: Vec<Range<u32>>,
+}
+
+/// Names the content of one chunk of a large table of the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PartId {
+    /// The table.
+    pub table: StateTable,
+    /// The chunk's index.
+    pub index: u32,
+    /// The Merkle node above its rows.
+    pub top_node: Digest,
+}
+
+/// A table that may be too large for one message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StateTable {
+    /// Each account's [`AccountState`](crate::AccountState).
+    Accounts,
+    /// The reserved and queued payments.
+    OpenPayments,
 }
 
 /// A request to a peer.
@@ -83,6 +103,8 @@ pub enum PeerRequest {
         /// The number of the first block's leading batches that the requester already has.
         skipped_count: u16,
     },
+    /// The parts that a `SnapshotHead` of the responder has omitted, by their ids.
+    SnapshotParts(Vec<PartId>),
 }
 
 /// A response. It may hold any part of what was requested, or nothing.
@@ -115,6 +137,8 @@ pub enum PeerResponse {
     Headers(Vec<(Header, Option<Certificate>)>),
     /// Answers [`PeerRequest::Bodies`] with the leading blocks. Only the last may lack later batches.
     Bodies(Vec<(Arc<FullBlock>, Vec<Arc<Batch>>)>),
+    /// Answers [`PeerRequest::SnapshotParts`] with the leading parts.
+    SnapshotParts(Vec<Bytes>),
 }
 
 impl PeerRequest {
@@ -122,7 +146,11 @@ impl PeerRequest {
     pub fn is_download(&self) -> bool {
         matches!(
             self,
-            Self::SnapshotHead | Self::IdLinks(_) | Self::Headers(_) | Self::Bodies { .. }
+            Self::SnapshotHead
+                | Self::SnapshotParts(_)
+                | Self::IdLinks(_)
+                | Self::Headers(_)
+                | Self::Bodies { .. }
         )
     }
 }

@@ -34,7 +34,7 @@ pub struct LedgerState {
     pub id_digest: Digest,
     /// The digest of the network's configuration.
     pub configuration_digest: Digest,
-    /// Indexed by [`AccountActivity::get_index`].
+    /// Indexed by [`AccountActivity::get_index`]. Empty if `rules` has its root instead.
     pub activity: Vec<AccountActivity>,
     /// Absent before the first block of version 4.
     pub rules: Option<RuleCommitment>,
@@ -49,6 +49,8 @@ pub struct RuleCommitment {
     pub digest: Digest,
     /// The Merkle root of each account's [`AccountState`](crate::AccountState).
     pub accounts_root: Digest,
+    /// The Merkle root of each account's [`AccountActivity`].
+    pub activity_root: Digest,
     /// The heights at which a reset has lowered ledger time, in ascending order.
     pub time_decrease_heights: Vec<Height>,
     /// Whether a reset may still lower ledger time, to readings that were taken since that reset.
@@ -62,6 +64,15 @@ pub struct AccountActivity {
     pub entry_count: u64,
     /// The height of the last one, or 0.
     pub last_height: Height,
+}
+
+/// One account's activity, with its path to [`RuleCommitment::activity_root`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ActivityProof {
+    /// The activity.
+    pub activity: AccountActivity,
+    /// The path.
+    pub merkle_path: RangeProof,
 }
 
 /// The state that a version 2 header commits to, with its Merkle path.
@@ -105,11 +116,6 @@ impl LedgerState {
     pub fn hash_leaf(&self) -> Digest {
         hash_row(&encode_state_row(self.compute_digest()))
     }
-
-    /// Returns the activity of `account`, which is empty if the account does not exist.
-    pub fn get_activity(&self, account: AccountId) -> AccountActivity {
-        self.activity.get(AccountActivity::get_index(account)).copied().unwrap_or_default()
-    }
 }
 
 impl BorshSerialize for LedgerState {
@@ -148,6 +154,28 @@ impl AccountActivity {
 }
 
 impl StateProof {
+    /// Returns the activity of `account`, or `None` if that does not exist. From the first block of
+    /// version 4, that takes `proof`.
+    pub fn verify_activity(
+        &self,
+        account: AccountId,
+        proof: Option<&ActivityProof>,
+    ) -> Result<Option<AccountActivity>, ProofError> {
+        let (index, row_count) =
+            (AccountActivity::get_index(account), self.account_count as usize + 1);
+        let Some(rules) = self.state.rules.as_ref().filter(|_| index < row_count) else {
+            return Ok(self.state.activity.get(index).copied());
+        };
+        let is_valid = |proof: &&ActivityProof| {
+            compute_row_root(&[proof.activity], index, row_count, &proof.merkle_path)
+                == Some(rules.activity_root)
+        };
+        proof
+            .filter(is_valid)
+            .map(|proof| Some(proof.activity))
+            .ok_or(ProofError::BalancesRootMismatch)
+    }
+
     /// Verifies that `header` commits to the state. The caller verifies `header`.
     pub fn verify(&self, header: &Header) -> Result<(), ProofError> {
         let index = self.account_count as usize;

@@ -82,6 +82,9 @@ pub fn corrupt_response(
             bytes[rng.random_range(0..head.len())] ^= 1;
             *head = bytes.into();
         }
+        PeerResponse::SnapshotParts(parts) => {
+            parts.iter_mut().for_each(|part| *part = flip_bits(part))
+        }
         PeerResponse::IdLinks(links) => *links = forge_id_links(links).into(),
         PeerResponse::Headers(headers) => {
             let index = rng.random_range(0..headers.len());

@@ -27,7 +27,7 @@ pub static DECODERS: LazyLock<Vec<Decoder>> = LazyLock::new(|| {
         Decoder::new::<client_protocol::ServerMessage>(),
         Decoder::new::<pelham_resharing::Request>(),
         Decoder::new::<pelham_resharing::Response>(),
-        Decoder::new::<pelham_execution::SnapshotHead>(),
+        Decoder::new::<pelham_execution::SnapshotOffer>(),
     ]
 });
 

@@ -112,9 +112,9 @@ impl AccountPageQuery {
         }
         let configuration = &reader.endpoint.network.genesis_configuration;
         let earlier_count =
-            AccountPage::count_earlier_entries(start.as_ref(), configuration, member);
+            AccountPage::count_earlier_entries(start.as_ref(), configuration, member)?;
         // An entry from before the account existed is not counted, so it must not replace one that is.
-        if earlier_count.map(|count| count + own_count) != end.count_entries(member) {
+        if earlier_count.map(|count| count + own_count) != end.count_entries(member)? {
             return Err(InvalidResponse::Mismatch);
         }
         let next = Cursor { height: end.proof.header.height + 1, position: 0 };

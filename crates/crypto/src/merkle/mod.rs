@@ -5,6 +5,7 @@
 //! the leaves. The top node of an empty tree is [`Digest::ZERO`].
 
 mod hashing;
+mod subtrees;
 
 use std::ops::Range;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::hashing::{get_padded_length, hash_spaced_leaves};
 use self::hashing::{hash_each_leaf, hash_level, hash_root};
 pub use self::hashing::{hash_leaf, hash_leaves};
+pub use self::subtrees::{compute_top_node, join_top_nodes};
 use crate::Digest;
 
 /// A tree that holds every node.

@@ -12,6 +12,7 @@ use crate::{
     executed_block::iter_bundles,
     history::{BlockRecord, BlockSummary},
     repair::are_chunks_valid,
+    replay::get_index_id,
 };
 
 /// A height whose batches, chunks, signatures and certificate are verified.
@@ -126,7 +127,7 @@ impl VerifiedHeight {
         !(self.is_copy || self.record.has_certificate_slot)
     }
 
-    /// Returns the IDs of the instructions that have a stored outcome.
+    /// Returns the IDs of the instructions that have a stored outcome, and of the derived entries.
     pub fn list_new_ids(&self) -> Vec<(u16, u128)> {
         let ids = iter_bundles(&self.batches).flat_map(|bundle| {
             bundle
@@ -136,6 +137,7 @@ impl VerifiedHeight {
         });
         ids.zip(self.record.iter_outcomes())
             .filter_map(|(id, outcome)| outcome.and(Some(id)))
+            .chain(self.record.iter_derived_entries().map(|entry| get_index_id(&entry)))
             .collect()
     }
 }

@@ -12,7 +12,7 @@ use pelham_types::TransferId;
 
 use crate::{
     checkpoint::INDEX_NAME,
-    replay::{IndexId, has_used_key},
+    replay::{IndexId, has_used_key, is_claim_absent},
 };
 
 /// One new ID in this many is looked up too, which exercises the index's filters and ranges.
@@ -43,6 +43,10 @@ impl<'a> ClaimedIndex<'a> {
         Self { stored, later, new_ids, first_sequence, repeats: Vec::new() }
     }
 
+    fn find_sequence(&self, id: IndexId) -> Result<Option<u64>, StorageError> {
+        Ok(self.stored.get(id.0, id.1)?.or(self.later.get(&id).copied()))
+    }
+
     /// Looks up all repeats, and a sample of the new IDs.
     pub fn check_claims(self) -> Result<(), StorageError> {
         let samples = self.new_ids.iter().zip(self.first_sequence..).step_by(SAMPLE_INTERVAL);
@@ -67,9 +71,7 @@ impl TransferIndex for ClaimedIndex<'_> {
     fn insert_if_absent(&mut self, claim: IdClaim) -> Result<bool, StorageError> {
         let (id, sequence) = ((claim.debtor.0, claim.id.as_u128()), claim.sequence);
         let next_ids = self.new_ids.get((sequence - self.first_sequence) as usize..).unwrap_or(&[]);
-        let find_sequence =
-            |key: IndexId| Ok(self.stored.get(key.0, key.1)?.or(self.later.get(&key).copied()));
-        if has_used_key(claim, next_ids, find_sequence)? {
+        if has_used_key(claim, next_ids, |id| self.find_sequence(id))? {
             return Ok(false);
         }
         let is_new = next_ids.first() == Some(&id);
@@ -77,5 +79,9 @@ impl TransferIndex for ClaimedIndex<'_> {
             self.repeats.push((id, sequence));
         }
         Ok(is_new)
+    }
+
+    fn is_absent(&mut self, claim: IdClaim) -> Result<bool, StorageError> {
+        is_claim_absent(claim, |id| self.find_sequence(id))
     }
 }

@@ -1,12 +1,13 @@
 //! The checks of one height that need the ledger before it.
 
 use pelham_ledger::{Execution, IdChain, StateAccumulator};
-use pelham_types::{Entry, OPERATOR, Outcome};
+use pelham_types::{Entry, OPERATOR, Outcome, Posting};
 
 use super::{Audit, AuditError, AuditState, height::VerifiedHeight, index::ClaimedIndex, require};
 use crate::{
     StoreError,
     executed_block::{iter_batches, iter_bundles},
+    history::ActivityChanges,
     reads::MAX_CERTIFICATE_DISTANCE,
     recent_batches::RecentBatches,
 };
@@ -79,6 +80,8 @@ impl Audit {
         if !checkpoint.has_accumulator {
             ledger.set_accumulator(StateAccumulator::default());
         }
+        let reason = "the reserved amounts differ from the open payments";
+        require(ledger.has_consistent_reservations(), height, reason)?;
         require(ledger == checkpoint.ledger, height, "the checkpoint differs from the replay")?;
         let has_certificate = report.certified_height >= checkpoint.certified_height;
         require(has_certificate, height, "the checkpoint's certified height has no certificate")?;
@@ -106,11 +109,17 @@ impl Audit {
     ) -> Result<(), AuditError> {
         let (history, height) = (&self.source.history, execution.header.height);
         let has_same_outcomes = record.iter_outcomes().eq(execution.outcomes.iter().copied());
+        let has_same_outcomes = has_same_outcomes
+            && record.iter_derived_entries().eq(execution.get_derived_entries().iter().copied());
         require(has_same_outcomes, height, "the stored outcomes differ from the replay")?;
-        let balances = &**self.state.ledger.get_balances();
+        let balances = self.state.ledger.get_balances();
         let has_same_balances = record.balances.as_ref().is_none_or(|stored| stored == balances);
         require(has_same_balances, height, "the stored balances differ from the replay")?;
-        let has_same_state = history.read_state_proof(summary)? == execution.state_proof;
+        let has_same_state = history.read_state_proof(summary)? == execution.state_proof
+            && (record.activity.as_ref()).is_none_or(|stored| {
+                *stored
+                    == ActivityChanges::new(self.state.ledger.get_activity(), stored.base_height)
+            });
         require(has_same_state, height, "the stored state differs from the replay")?;
         // A data directory of 0.1.0 has no ID chain.
         if self.source.checkpoint.has_accumulator {
@@ -131,13 +140,24 @@ impl Audit {
         for entry in entries.iter().filter(|entry| entry.outcome == Outcome::Settled) {
             report.settled_count += 1;
             // Only the operator's postings may leave a sum other than zero.
-            for posting in entry.get_postings().filter(|_| entry.debtor == OPERATOR) {
+            for posting in entry.get_postings().filter(|_| entry.has_party(OPERATOR)) {
                 if let Some((index, _)) = configuration.find_currency(posting.currency) {
                     report.totals[index].1 += i128::from(posting.amount);
                 }
             }
         }
-        let balances = ledger.get_balances();
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let (balances, accounts) = (ledger.get_balances(), ledger.get_accounts(None));
+        let is_covered = |Posting { account, currency, .. }| {
+            let reserved = accounts.get_state(account).get_position(currency).reserved;
+            balances
+                .get_balance(account, currency)
+                .is_some_and(|booked| (0..=booked).contains(&reserved))
+        };
+        let are_covered = entries.iter().flat_map(Entry::get_postings).all(is_covered);
+        require(are_covered, report.executed_height, "an available balance is negative")?;
         let is_conserved = report.totals.iter().enumerate().all(|(index, (_, funding))| {
             balances.iter_members().map(|row| i128::from(row[index])).sum::<i128>() == *funding
         });

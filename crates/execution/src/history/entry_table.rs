@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::{PartialTree, RangeProof};
 use pelham_ledger::Execution;
 use pelham_storage::File;
-use pelham_types::{AccountActivity, AccountId, Digest, Entry, EntryRange, Header, wire};
+use pelham_types::{AccountActivity, Digest, Entry, EntryRange, Header, wire};
 
 use super::BlockSummary;
 
@@ -46,7 +46,7 @@ pub struct EntryGroups {
     trees: Vec<PartialTree>,
 }
 
-/// For each account, a bitmap of the groups in which it is a debtor or a creditor.
+/// For each of some accounts, a bitmap of the groups in which it is a debtor or a creditor.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct AccountGroups(Vec<u8>);
 
@@ -177,18 +177,30 @@ impl EntryGroups {
 }
 
 impl AccountGroups {
-    /// Builds the bitmaps of `account_count` accounts and the operator.
-    pub fn new(entries: &[Entry], account_count: usize) -> Self {
+    /// Builds the bitmaps of those of `account_count` accounts and the operator that have an entry.
+    /// Also returns the [`AccountActivity::get_index`] of each, in ascending order.
+    pub fn new(entries: &[Entry], account_count: usize) -> (Self, Vec<u16>) {
+        let list_indexes = |entry: &Entry| {
+            [entry.debtor, entry.instruction.creditor].map(AccountActivity::get_index)
+        };
+        let mut rows = vec![None; if entries.is_empty() { 0 } else { account_count + 1 }];
+        for index in entries.iter().flat_map(list_indexes) {
+            rows.get_mut(index).into_iter().for_each(|row| *row = Some(0));
+        }
+        let mut indexes = Vec::new();
+        for (index, row) in (0..).zip(&mut rows).filter(|(_, row)| row.is_some()) {
+            *row = Some(indexes.len() as u16);
+            indexes.push(index);
+        }
         let bitmap_bytes = entries.len().div_ceil(8 * GROUP_ENTRIES as usize);
-        let mut bitmaps = vec![0; (account_count + 1) * bitmap_bytes];
+        let mut bitmaps = vec![0; indexes.len() * bitmap_bytes];
         for (position, entry) in entries.iter().enumerate() {
             let group = position / GROUP_ENTRIES as usize;
-            for account in [entry.debtor, entry.instruction.creditor] {
-                let index = AccountActivity::get_index(account) * bitmap_bytes + group / 8;
-                bitmaps.get_mut(index).into_iter().for_each(|byte| *byte |= 1 << (group % 8));
+            for row in list_indexes(entry).into_iter().filter_map(|index| *rows.get(index)?) {
+                bitmaps[usize::from(row) * bitmap_bytes + group / 8] |= 1 << (group % 8);
             }
         }
-        Self(bitmaps)
+        (Self(bitmaps), indexes)
     }
 
     /// Returns whether the block has no entries, or no table.
@@ -196,10 +208,10 @@ impl AccountGroups {
         self.0.is_empty()
     }
 
-    /// Returns the first position of each group with an entry of `account`, in the block of `header`.
-    pub fn list_first_positions(&self, header: &Header, account: AccountId) -> Vec<u32> {
+    /// Returns the first position of each group in the bitmap at `row`, in the block of `header`.
+    pub fn list_first_positions(&self, header: &Header, row: usize) -> Vec<u32> {
         let bitmap_bytes = header.entry_count.div_ceil(8 * GROUP_ENTRIES) as usize;
-        let start = AccountActivity::get_index(account) * bitmap_bytes;
+        let start = row * bitmap_bytes;
         let has_entry = |group: &u32| {
             self.0
                 .get(start + *group as usize / 8)

@@ -4,13 +4,14 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::threshold::Certificate;
-use pelham_ledger::Balances;
+use pelham_ledger::{Balances, Execution, Ledger};
 use pelham_storage::LogLocation;
 use pelham_types::{
-    BatchId, Block, FullBlock, Header, Height, Outcome, RuleCommitment, StateProof,
+    AccountActivity, AccountId, BatchId, Block, Entry, FullBlock, Header, Height, Outcome,
+    StateProof, wire,
 };
 
-use super::entry_table::AccountGroups;
+use super::{ActivityChanges, entry_table::AccountGroups};
 use crate::{StoredBatch, slot_file::SlotValue};
 
 /// The outcome code of an instruction whose transfer ID is a repeat.
@@ -65,18 +66,15 @@ pub struct BlockRecord {
     /// Whether the height's certificate slot was written before the record, so that it is never blank.
     #[borsh(deserialize_with = "deserialize_added_field")]
     pub has_certificate_slot: bool,
-    /// Replaces `state_proof` in a block without entries, such as one with only clock readings.
+    /// The accounts to which `account_groups` is limited. If there are none, it has all.
     #[borsh(deserialize_with = "deserialize_added_field")]
-    pub state_delta: Option<StateDelta>,
-}
-
-/// The parts of the state that can change without an entry. The others have one item for each account.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub struct StateDelta {
-    /// The height whose record has the other parts.
-    pub base_height: Height,
-    pub batch_count: u64,
-    pub rules: RuleCommitment,
+    pub grouped_accounts: Vec<u16>,
+    /// Present from the first block of version 4, whose state has only the root of all activity.
+    #[borsh(deserialize_with = "deserialize_added_field")]
+    pub activity: Option<ActivityChanges>,
+    /// The encodings of the derived entries. Most reads of a record do not decode them.
+    #[borsh(deserialize_with = "deserialize_added_field")]
+    pub derived_entries: Vec<u8>,
 }
 
 /// Returns the default value at the end of the input, as in a record of an earlier release.
@@ -116,8 +114,53 @@ impl BlockSummary {
 }
 
 impl BlockRecord {
-    pub fn encode_outcome(outcome: Option<Outcome>) -> u8 {
-        outcome.map_or(REPEAT_CODE, |outcome| outcome as u8)
+    /// Returns the record of `execution`, after which the state is `ledger`, without balances or an
+    /// entry table. It has the activity that has changed since `activity_base_height`.
+    pub fn new(
+        block: &Block,
+        batches: Vec<BatchReference>,
+        execution: &Execution,
+        ledger: &Ledger,
+        activity_base_height: Height,
+    ) -> Self {
+        let encode_outcome = |outcome: &Option<Outcome>| outcome.map_or(REPEAT_CODE, |x| x as u8);
+        let list_changes = |_| ActivityChanges::new(ledger.get_activity(), activity_base_height);
+        let mut derived_entries = Vec::new();
+        for entry in execution.get_derived_entries() {
+            wire::append_value(&mut derived_entries, entry);
+        }
+        Self {
+            block: block.clone(),
+            batches,
+            outcome_codes: execution.outcomes.iter().map(encode_outcome).collect(),
+            balances: None,
+            state_proof: execution.state_proof.clone(),
+            account_groups: AccountGroups::default(),
+            reserved: 0,
+            writer_id: 0,
+            has_certificate_slot: false,
+            grouped_accounts: Vec::new(),
+            activity: ledger.get_rule_state().map(list_changes),
+            derived_entries,
+        }
+    }
+
+    /// Iterates over the derived entries. The caller compares them with the header.
+    pub fn iter_derived_entries(&self) -> impl Iterator<Item = Entry> {
+        let mut bytes = &self.derived_entries[..];
+        std::iter::from_fn(move || {
+            (!bytes.is_empty()).then(|| Entry::deserialize(&mut bytes).ok())?
+        })
+    }
+
+    /// Returns the first position of each group of the entry table that has an entry of `account`.
+    pub fn list_first_positions(&self, header: &Header, account: AccountId) -> Vec<u32> {
+        let index = AccountActivity::get_index(account);
+        let row = match self.grouped_accounts.is_empty() {
+            true => Some(index),
+            false => self.grouped_accounts.binary_search(&(index as u16)).ok(),
+        };
+        row.map_or_else(Vec::new, |row| self.account_groups.list_first_positions(header, row))
     }
 
     /// Iterates over each instruction's outcome, which is `None` for a repeated ID.

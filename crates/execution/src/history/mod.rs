@@ -7,6 +7,7 @@
 //! A store that started from a snapshot has a second set of files, for the heights up to the
 //! snapshot's. A read of one that is not yet backfilled fails with [`StorageError::NotBackfilled`].
 
+mod activity;
 mod backfilled;
 mod entry_table;
 mod fetched_certificates;
@@ -32,6 +33,7 @@ use twox_hash::XxHash3_64;
 
 use self::entry_table::EntryGroups;
 pub use self::{
+    activity::ActivityChanges,
     backfilled::{BACKFILL_LOG_NAME, BACKFILL_PREFIX, BackfillProgress, BackfilledHistory},
     entry_table::GROUP_ENTRIES,
     fetched_certificates::{FETCHED_CERTIFICATES_NAME, FetchedCertificates},
@@ -41,7 +43,7 @@ pub use self::{
     part::{HistoryPart, PartNames, open_history_file},
     restored::{RESTORED_LOG_NAME, RESTORED_PREFIX, RestoredHeight, RestoredHistory},
     segment_verifier::find_history_damage,
-    writer::HistoryWriter,
+    writer::{HistoryWriter, get_snapshot_interval},
 };
 use crate::LOG_NAME;
 
@@ -57,11 +59,11 @@ pub const SUMMARIES_NAME: &str = "store.history.summaries";
 const PART_NAMES: PartNames =
     PartNames { summaries: SUMMARIES_NAME, records: RECORDS_NAME, certificates: CERTIFICATES_NAME };
 
-/// At each multiple of this height, the last snapshot holds the current balances.
-pub const SNAPSHOT_INTERVAL_HEIGHTS: u64 = 64;
+/// No record refers to one before the last multiple of this height, so the newest state is never archived.
+const STATE_INTERVAL_HEIGHTS: u64 = 1024;
 
-/// The record at each multiple of this height has the state, so the newest state is never archived.
-const STATE_INTERVAL_HEIGHTS: u64 = 256;
+/// An unchanged state is stored only at each multiple of this height.
+const REPEATED_STATE_INTERVAL_HEIGHTS: u64 = 256;
 
 /// A certificate further below the certified height than this is not stored, which bounds the slots
 /// that a power loss can tear.
@@ -352,29 +354,23 @@ impl History {
 
     /// Returns the state that the header of `summary` commits to, or `None` if it has version 1.
     pub fn read_state_proof(&self, summary: &BlockSummary) -> Result<Option<StateProof>> {
+        if let Some(proof) = self.read_record(summary)?.state_proof {
+            return Ok(Some(proof));
+        }
         // A version 2 root never recurs, and no record under a version 1 root has a state.
         let has_same_root =
             |x: &BlockSummary| x.header.balances_root == summary.header.balances_root;
         let height = summary.header.height;
-        let read_from = |first_height: Height| {
+        let read_from = |first_height: Height| -> Result<_> {
             let first = self.find_first_summary(first_height..height, has_same_root)?;
-            self.resolve_state(self.read_record(first.as_ref().unwrap_or(summary))?)
+            Ok(self.read_record(first.as_ref().unwrap_or(summary))?.state_proof)
         };
         let first_height = self.get_part(height).base_height + 1;
-        match read_from(first_height.max(height - height % STATE_INTERVAL_HEIGHTS))? {
+        match read_from(first_height.max(height - height % REPEATED_STATE_INTERVAL_HEIGHTS))? {
             // Releases up to 0.3.0 stored only a changed state.
             None => read_from(first_height),
             proof => Ok(proof),
         }
-    }
-
-    /// Returns the state in `record`, with the parts that its delta omits.
-    fn resolve_state(&self, record: BlockRecord) -> Result<Option<StateProof>> {
-        let Some(delta) = record.state_delta else { return Ok(record.state_proof) };
-        let base = self.read_record(&self.read_summary(delta.base_height)?)?.state_proof;
-        let mut proof = base.ok_or_else(|| create_damage_error(RECORDS_NAME, delta.base_height))?;
-        (proof.state.batch_count, proof.state.rules) = (delta.batch_count, Some(delta.rules));
-        Ok(Some(proof))
     }
 
     /// Returns the bytes in `range` of the ID chain's links, which have no checksum of their own.

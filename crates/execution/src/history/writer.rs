@@ -1,17 +1,16 @@
 //! Appending executed blocks to the history.
 
 use pelham_crypto::threshold::Certificate;
-use pelham_ledger::{Balances, Execution, IdChain};
+use pelham_ledger::{Balances, Execution, IdChain, Ledger};
 use pelham_storage::{File, IoContext, Result, StorageError};
-use pelham_types::{Block, Digest, Height, Outcome, StateProof, wire};
+use pelham_types::{Block, Digest, Height, wire};
 use twox_hash::XxHash3_64;
 
 use super::{
-    BatchReference, BlockRecord, BlockSummary, CERTIFICATES_NAME, History, HistoryPart,
-    ID_CHAIN_NAME, MAX_CERTIFICATE_LAG_HEIGHTS, SNAPSHOT_INTERVAL_HEIGHTS, STATE_INTERVAL_HEIGHTS,
-    Totals, create_damage_error,
+    ActivityChanges, BatchReference, BlockRecord, BlockSummary, CERTIFICATES_NAME, History,
+    HistoryPart, ID_CHAIN_NAME, MAX_CERTIFICATE_LAG_HEIGHTS, REPEATED_STATE_INTERVAL_HEIGHTS,
+    STATE_INTERVAL_HEIGHTS, Totals, create_damage_error,
     entry_table::{AccountGroups, append_table},
-    format::StateDelta,
 };
 use crate::DamageReport;
 use crate::checkpoint::SavedState;
@@ -24,10 +23,10 @@ const SNAPSHOT_INTERVAL_ENTRIES: u64 = 16_384;
 #[derive(Debug)]
 pub struct HistoryWriter {
     totals: Totals,
-    /// That of the last record, or zero if there is none.
-    balances_root: Digest,
-    /// The last height for which this writer has stored the whole state.
-    state_height: Option<Height>,
+    /// The number of balances in the last snapshot, if this writer has stored that.
+    snapshot_balance_count: Option<usize>,
+    /// That of the last record, if this writer has stored it.
+    balances_root: Option<Digest>,
     id: u64,
     buffer: Vec<u8>,
 }
@@ -43,9 +42,7 @@ impl HistoryWriter {
     ) -> Result<Self> {
         let (part, height) = (&history.executed, state.get_executed_height());
         let totals = state.totals.map_or_else(|| history.read_original_totals(height), Ok)?;
-        let header = state.ledger.get_last_header().filter(|_| height > part.base_height);
-        let balances_root = header.map_or(Digest::ZERO, |header| header.balances_root);
-        let writer = Self { id, ..Self::truncate_part(part, height, totals, balances_root)? };
+        let writer = Self { id, ..Self::truncate_part(part, height, totals)? };
         let id_count = if state.has_accumulator { totals.entry_count } else { 0 };
         history.id_chain.set_length(IdChain::count_bytes(id_count)).for_file(ID_CHAIN_NAME)?;
         let certified_index = part.get_slot_index(state.certified_height);
@@ -77,21 +74,14 @@ impl HistoryWriter {
 
     /// Checks `height` in `part`, and removes everything after it.
     pub fn open_part(history: &History, part: &HistoryPart, height: Height) -> Result<Self> {
-        let (totals, mut balances_root) = (history.read_original_totals(height)?, Digest::ZERO);
+        let totals = history.read_original_totals(height)?;
         if height > part.base_height {
-            let summary = history.read_summary(height)?;
-            history.read_record(&summary)?;
-            balances_root = summary.header.balances_root;
+            history.read_record(&history.read_summary(height)?)?;
         }
-        Self::truncate_part(part, height, totals, balances_root)
+        Self::truncate_part(part, height, totals)
     }
 
-    fn truncate_part(
-        part: &HistoryPart,
-        height: Height,
-        totals: Totals,
-        balances_root: Digest,
-    ) -> Result<Self> {
+    fn truncate_part(part: &HistoryPart, height: Height, totals: Totals) -> Result<Self> {
         // In this order, an audit finds a complete history after each step.
         let slot_count = part.get_slot_index(height) + 1;
         for index in slot_count..part.certificates.read_slot_count()? {
@@ -102,7 +92,13 @@ impl HistoryWriter {
         part.summaries.set_slot_count(slot_count)?;
         part.certificates.set_slot_count(slot_count)?;
         part.records.set_length(totals.record_bytes).for_file(part.names.records)?;
-        Ok(Self { totals, balances_root, state_height: None, id: 0, buffer: Vec::new() })
+        Ok(Self {
+            totals,
+            snapshot_balance_count: None,
+            balances_root: None,
+            id: 0,
+            buffer: Vec::new(),
+        })
     }
 
     /// Returns the totals of the last height.
@@ -110,37 +106,16 @@ impl HistoryWriter {
         self.totals
     }
 
-    /// Returns what the record of `execution` holds of the state: all, a delta or nothing.
-    fn encode_state(&mut self, execution: &Execution) -> (Option<StateProof>, Option<StateDelta>) {
-        let Execution { header, state_proof, .. } = execution;
-        let has_same_root = std::mem::replace(&mut self.balances_root, header.balances_root)
-            == header.balances_root;
-        let Some(proof @ StateProof { state, .. }) = state_proof else { return (None, None) };
-        if !header.height.is_multiple_of(STATE_INTERVAL_HEIGHTS) && header.entry_count == 0 {
-            if has_same_root {
-                return (None, None);
-            }
-            if let Some((base_height, rules)) = self.state_height.zip(state.rules.clone()) {
-                return (
-                    None,
-                    Some(StateDelta { base_height, batch_count: state.batch_count, rules }),
-                );
-            }
-        }
-        self.state_height = Some(header.height);
-        (Some(proof.clone()), None)
-    }
-
-    /// Writes the next height without syncing it. `balances` are those after the block.
+    /// Writes the next height without syncing it. `ledger` is the state after the block.
     pub fn append_block(
         &mut self,
         history: &History,
         block: &Block,
         batches: Vec<BatchReference>,
         execution: &Execution,
-        balances: &Balances,
+        ledger: &Ledger,
     ) -> Result<()> {
-        let (state_proof, state_delta) = self.encode_state(execution);
+        let balances = ledger.get_balances();
         let (header, totals) = (execution.header, &mut self.totals);
         let (part, base_height) = (history.get_part(header.height), history.get_base_height());
         if header.height > base_height {
@@ -157,27 +132,32 @@ impl HistoryWriter {
         }
         // A replay of settled entries would miss a new member or currency, and must not start
         // below the base height.
+        let may_have_grown = ledger.get_configuration().height == header.height
+            && self.snapshot_balance_count != Some(balances.get_balance_count());
         let is_snapshot = is_snapshot_due(totals, header.height, balances)
-            || execution.outcomes.contains(&Some(Outcome::Applied))
+            || may_have_grown
             || (base_height > 0 && header.height == base_height + 1);
         if is_snapshot {
             totals.snapshot_height = header.height;
             totals.snapshot_entry_count = totals.entry_count;
+            self.snapshot_balance_count = Some(balances.get_balance_count());
         }
-        let record = BlockRecord {
-            block: block.clone(),
-            batches,
-            outcome_codes: (execution.outcomes.iter().copied())
-                .map(BlockRecord::encode_outcome)
-                .collect(),
+        let (account_groups, grouped_accounts) =
+            AccountGroups::new(&execution.entries, balances.get_member_count());
+        let activity_base_height = ActivityChanges::select_base_height(ledger, part.base_height);
+        let mut record = BlockRecord {
             balances: is_snapshot.then(|| balances.clone()),
-            state_proof,
-            account_groups: AccountGroups::new(&execution.entries, balances.iter_members().count()),
-            reserved: 0,
+            account_groups,
+            grouped_accounts,
             writer_id: self.id,
             has_certificate_slot: true,
-            state_delta,
+            ..BlockRecord::new(block, batches, execution, ledger, activity_base_height)
         };
+        if self.balances_root.replace(header.balances_root) == Some(header.balances_root)
+            && !header.height.is_multiple_of(REPEATED_STATE_INTERVAL_HEIGHTS)
+        {
+            record.state_proof = None;
+        }
         part.certificates.write_empty_slot(part.get_slot_index(header.height))?;
         self.buffer.clear();
         append_table(&mut self.buffer, execution);
@@ -197,10 +177,16 @@ impl HistoryWriter {
     }
 }
 
+/// Returns the height at whose multiples the last snapshot holds the current `balances`. It grows
+/// with their number, so that snapshots take about 512 bytes for each height, up to 65,536 balances.
+pub fn get_snapshot_interval(balances: &Balances) -> Height {
+    (balances.get_balance_count() as u64 / 64).next_power_of_two().clamp(64, STATE_INTERVAL_HEIGHTS)
+}
+
 fn is_snapshot_due(totals: &Totals, height: Height, balances: &Balances) -> bool {
     let new_entry_count = totals.entry_count - totals.snapshot_entry_count;
     // A snapshot takes 8 bytes for each account, so it adds at most one byte for each entry.
-    let entry_limit = SNAPSHOT_INTERVAL_ENTRIES.max(8 * balances.get_account_count() as u64);
+    let entry_limit = SNAPSHOT_INTERVAL_ENTRIES.max(8 * balances.get_balance_count() as u64);
     new_entry_count >= entry_limit
-        || (new_entry_count > 0 && height.is_multiple_of(SNAPSHOT_INTERVAL_HEIGHTS))
+        || (new_entry_count > 0 && height.is_multiple_of(get_snapshot_interval(balances)))
 }

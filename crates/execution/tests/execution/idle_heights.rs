@@ -1,4 +1,4 @@
-//! A block with only clock readings stores no item for each account.
+//! A height stores no item for an account that it does not touch.
 
 use pelham_execution::{
     StoreConfig,
@@ -6,7 +6,7 @@ use pelham_execution::{
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::FileSystem;
-use pelham_types::{BlockVersion, wire};
+use pelham_types::{BlockVersion, NewMember, OPERATOR, Operation};
 
 use crate::{OWN_INDEX, check_certified_heights, execute_chain, open_validator};
 
@@ -34,34 +34,46 @@ fn state_of_each_idle_height_verifies_after_an_upgrade_and_a_restart() {
     assert_eq!(report.unrepaired_batch_count, 0);
 }
 
-#[test]
-fn idle_height_takes_the_same_space_for_any_number_of_accounts() {
-    let [(few_bytes, few_state_bytes), (many_bytes, many_state_bytes)] = [0, 100].map(|count| {
-        let mut chain = TestChain::new(6, 1);
-        chain.time_offset_ms = 1_000_000;
-        let bundles = (0..count).map(|index| chain.sign_operation(build_new_member(index)));
-        chain.add_block(vec![bundles.collect()]);
-        let (disk, config) = (MemoryFileSystem::new(1), StoreConfig::default());
-        let mut validator =
-            TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, config).unwrap();
-        validator.catch_up(&chain, true).unwrap();
-        let written_bytes = disk.get_written_bytes();
-        (0..20).for_each(|_| chain.add_block(Vec::new()));
-        validator.catch_up(&chain, true).unwrap();
-        let state = validator.store.get_state_proof(chain.get_height()).unwrap().unwrap();
-        (disk.get_written_bytes() - written_bytes, wire::to_bytes(&state).len() as u64)
-    });
-    let growth_bytes = many_state_bytes - few_state_bytes;
-    assert!(growth_bytes > 1000, "the members were not added");
-    assert!(many_bytes < few_bytes + growth_bytes, "{few_bytes} and {many_bytes} bytes");
+/// Returns the bytes that 20 heights write after `member_count` members were added. Each has
+/// `transfer_count` transfers.
+fn measure_height_bytes(member_count: u16, transfer_count: usize) -> u64 {
+    let mut chain = TestChain::new(6, 1);
+    chain.time_offset_ms = 1_000_000;
+    let members = Vec::from_iter((0..member_count).map(build_new_member));
+    let bundles =
+        members.chunks(1000).map(|x| chain.sign_operation(Operation::AddMembers(x.into())));
+    chain.add_block(vec![bundles.collect()]);
+    assert_eq!(chain.get_block(1).balances.len(), 6 + usize::from(member_count));
+    let (disk, config) = (MemoryFileSystem::new(1), StoreConfig::default());
+    let mut validator =
+        TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, config).unwrap();
+    validator.catch_up(&chain, true).unwrap();
+    let written_bytes = disk.get_written_bytes();
+    for _ in 0..20 {
+        let bundles =
+            Vec::from_iter((0..transfer_count).map(|_| chain.generate_bundle(OPERATOR, 1, 0)));
+        chain.add_block(vec![bundles]);
+    }
+    validator.catch_up(&chain, true).unwrap();
+    disk.get_written_bytes() - written_bytes
 }
 
-fn build_new_member(index: u8) -> pelham_types::Operation {
+#[test]
+fn height_takes_the_same_space_for_any_number_of_untouched_accounts() {
+    for transfer_count in [0, 1] {
+        let [few_bytes, many_bytes] =
+            [0, 10_000].map(|count| measure_height_bytes(count, transfer_count));
+        // Only the state's Merkle path grows, by at most one digest for each level.
+        assert!(many_bytes <= few_bytes + 20 * 14 * 32, "{few_bytes} and {many_bytes} bytes");
+    }
+}
+
+fn build_new_member(index: u16) -> NewMember {
     let identity = pelham_types::MemberIdentity {
         name: format!("Bank {index}"),
         bic: None,
         clearing_id: None,
     };
     let key = pelham_crypto::signature::SigningKey::generate(&mut rand::rng()).get_public_key();
-    pelham_types::Operation::AddMember { identity, key }
+    NewMember { identity, key, id_element: None }
 }

@@ -86,7 +86,7 @@ async fn stream_cannot_be_made_to_skip_repeat_or_alter_a_transfer() {
         Box::new(|page| page.end.proof.header.height += 1),
         Box::new(|page| {
             page.blocks.pop();
-            page.end.state.state.activity[1].entry_count -= 2;
+            page.end.activity.as_mut().unwrap().activity.entry_count -= 2;
         }),
         Box::new(|page| (page.blocks, page.end) = (Vec::new(), page.start.clone().unwrap())),
         // A later block has as many entries as the one that it replaces.

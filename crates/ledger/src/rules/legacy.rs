@@ -3,7 +3,7 @@
 //! An instruction has no kind. It is its bundle's operation, or else a payment. A guard keeps its
 //! entry even if the instruction that it guards is skipped or rejected.
 
-use pelham_types::{Bundle, Outcome};
+use pelham_types::{Bundle, LinkLeg, Outcome};
 
 use super::BlockContext;
 use crate::TransferIndex;
@@ -23,7 +23,10 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
                 let outcome = match bundle.get_operation() {
                     _ if self.time_ms > bundle.expires_at_ms => Outcome::Expired,
                     Some(operation) => self.apply_operation(bundle.debtor, operation),
-                    None => self.decide_payment(bundle.debtor, instruction),
+                    None => {
+                        let terms = LinkLeg::from_instruction(bundle.debtor, instruction);
+                        self.check_transfer(&terms).err().unwrap_or(Outcome::Settled)
+                    }
                 };
                 self.append_entry(bundle.debtor, instruction, outcome);
             }

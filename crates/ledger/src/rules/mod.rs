@@ -1,10 +1,20 @@
 //! The rules that turn a block's bundles into entries. Each has one module.
+//!
+//! The ledger's own, *derived* entries follow those of the bundles, and take effect in their order:
+//! the reports of a day that has ended, the completions that the bundles have decided, expiries,
+//! offsetting, and balance alerts. So a completion's credit funds no instruction of its block.
 
+mod controls;
+mod day;
 mod group;
 mod legacy;
+mod link;
 mod notice;
+mod open_payment;
 mod operation;
 mod payment;
+mod queue;
+mod reservation;
 mod time;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -13,19 +23,36 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::hash_value;
 use pelham_types::{
     AccountId, BlockId, BlockVersion, Bundle, Configuration, Digest, Entry, FIRST_RULE_VERSION,
-    Instruction, Outcome, RuleCommitment, RuleVersion,
+    Height, Instruction, Outcome, RuleCommitment, RuleVersion,
 };
 
-pub use self::time::LedgerClock;
-use crate::{Balances, IdClaim, TransferIndex};
+use self::{day::BusinessDay, open_payment::Decision};
+pub use self::{
+    open_payment::MAX_BLOCK_EXPIRIES,
+    queue::{MAX_OFFSETTING_STEPS, OFFSETTING_STEPS_PER_MS},
+    time::LedgerClock,
+};
+use crate::{
+    Balances, IdClaim, TransferIndex,
+    state::{AccountTable, OpenPayments},
+};
 
-/// The state that only rule versions from 4 have. Headers commit to all of it.
+/// The state that only rule versions from 4 have, with the roots of their tables. Headers commit to
+/// all of it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RuleState {
     /// The rules that executed the last block.
     pub rule_version: RuleVersion,
+    /// The height of the first block of version 4.
+    pub first_height: Height,
     /// The source of ledger time.
     pub clock: LedgerClock,
+    /// `None` until the configuration has a cut-over.
+    day: Option<BusinessDay>,
+    /// The ledger time of the last offsetting run, and the pause that its steps have incurred.
+    last_offsetting: (u64, u64),
+    pub(crate) accounts_root: Digest,
+    pub(crate) open_payments_root: Digest,
 }
 
 /// One block, while it is executed.
@@ -37,12 +64,16 @@ pub(crate) struct BlockContext<'a, Index> {
     pub time_ms: u64,
     /// The sequence number of the block's first entry.
     pub first_sequence: u64,
-    pub balances: &'a mut Arc<Balances>,
+    pub balances: &'a mut Balances,
+    pub accounts: &'a mut AccountTable,
+    pub open_payments: &'a mut OpenPayments,
     pub configuration: &'a mut Arc<Configuration>,
     /// `None` under the rules of earlier releases.
     pub rule_state: Option<&'a mut RuleState>,
     pub index: &'a mut Index,
     pub results: BlockResults,
+    /// The open payments that the bundles have ended, which await their completions.
+    pub decisions: Vec<Decision>,
 }
 
 /// The fields of an [`Execution`](crate::Execution) that the rules produce.
@@ -55,31 +86,53 @@ pub(crate) struct BlockResults {
 }
 
 impl RuleState {
-    /// Returns the state before the first block of version 4.
-    pub(crate) fn new() -> Self {
-        Self { rule_version: FIRST_RULE_VERSION, clock: LedgerClock::default() }
+    /// Returns the state before the first block of version 4, which has `first_height`.
+    pub(crate) fn new(first_height: Height) -> Self {
+        Self {
+            rule_version: FIRST_RULE_VERSION,
+            first_height,
+            clock: LedgerClock::default(),
+            day: None,
+            last_offsetting: (0, 0),
+            accounts_root: Digest::ZERO,
+            open_payments_root: Digest::ZERO,
+        }
     }
 
-    pub(crate) fn compute_commitment(&self) -> RuleCommitment {
-        let digest = hash_value("pelham/rule-state", self);
-        let time_decrease_heights = self.clock.get_decrease_heights().to_vec();
+    pub(crate) fn compute_commitment(&self, activity_root: Digest) -> RuleCommitment {
         RuleCommitment {
             rule_version: self.rule_version,
-            digest,
-            accounts_root: Digest::ZERO,
-            time_decrease_heights,
+            digest: hash_value("pelham/rule-state", self),
+            accounts_root: self.accounts_root,
+            activity_root,
+            time_decrease_heights: self.clock.get_decrease_heights().to_vec(),
             is_time_reset_pending: self.clock.is_reset_pending(),
         }
     }
 }
 
 impl<Index: TransferIndex> BlockContext<'_, Index> {
-    /// Executes the block's bundle with `bundle_index`.
-    pub fn execute_bundle(
-        &mut self,
-        bundle_index: usize,
-        bundle: &Bundle,
-    ) -> Result<(), Index::Error> {
+    /// Executes the whole block.
+    pub fn execute_bundles<'b>(
+        mut self,
+        bundles: impl Iterator<Item = &'b Bundle>,
+    ) -> Result<BlockResults, Index::Error> {
+        self.extend_accounts();
+        let day_reports = self.advance_day();
+        for (bundle_index, bundle) in bundles.enumerate() {
+            self.execute_bundle(bundle_index, bundle)?;
+        }
+        if self.rule_state.is_some() {
+            self.results.entries.extend(day_reports);
+            self.complete_decisions();
+            self.expire_payments();
+            self.offset_queues();
+            self.report_low_balances();
+        }
+        Ok(self.results)
+    }
+
+    fn execute_bundle(&mut self, bundle_index: usize, bundle: &Bundle) -> Result<(), Index::Error> {
         let outcome_count = self.results.outcomes.len() + bundle.instructions.len();
         let has_legacy_rules = self.block_version < BlockVersion::V4;
         // An old program would pay again what a new one has paid under another id. Conversely, no
@@ -110,9 +163,21 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
         instruction: &Instruction,
         keys: &[Instruction],
     ) -> Result<bool, Index::Error> {
+        self.index.insert_if_absent(self.build_claim(debtor, instruction, keys))
+    }
+}
+
+impl<Index> BlockContext<'_, Index> {
+    /// Returns the claim of `instruction`, if that is the next one.
+    fn build_claim<'b>(
+        &self,
+        debtor: AccountId,
+        instruction: &Instruction,
+        keys: &'b [Instruction],
+    ) -> IdClaim<'b> {
         let sequence = self.first_sequence + self.results.entries.len() as u64;
         let (id, instruction_index) = (instruction.id, self.results.outcomes.len());
-        self.index.insert_if_absent(IdClaim { debtor, id, keys, instruction_index, sequence })
+        IdClaim { debtor, id, keys, instruction_index, sequence }
     }
 
     fn has_stale_keys(&self, bundle: &Bundle, instruction: &Instruction) -> bool {
@@ -121,11 +186,33 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
         })
     }
 
-    /// Adds the entry of a claimed id, and applies its postings. Nothing else changes a balance.
+    /// Returns the time against which the deadlines in `bundle` are checked.
+    fn get_bundle_time_ms(&self, bundle: &Bundle) -> u64 {
+        self.time_ms.max(bundle.submitted_at_ms.unwrap_or(0))
+    }
+
+    /// Adds the balances and the states of the accounts that the configuration has gained.
+    fn extend_accounts(&mut self) {
+        self.balances.extend_to(self.configuration);
+        if self.rule_state.is_some() {
+            self.accounts.extend_to(self.configuration.members.len());
+        }
+    }
+
+    /// Adds the entry of a claimed id.
     fn append_entry(&mut self, debtor: AccountId, instruction: &Instruction, outcome: Outcome) {
-        let entry = Entry { debtor, instruction: *instruction, outcome };
-        Arc::make_mut(self.balances).apply_entry(&entry);
         self.results.outcomes.push(Some(outcome));
+        self.post_entry(Entry { debtor, instruction: *instruction, outcome });
+    }
+
+    /// Adds `entry`, and applies its postings. Nothing else changes a booked balance.
+    #[inline]
+    fn post_entry(&mut self, entry: Entry) {
+        for posting in entry.get_postings() {
+            self.balances.apply_posting(posting);
+            self.add_to_day_totals(posting);
+            self.add_to_window_limits(&entry, posting);
+        }
         self.results.entries.push(entry);
     }
 }

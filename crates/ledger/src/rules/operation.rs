@@ -15,13 +15,16 @@ impl<Index> BlockContext<'_, Index> {
             block_version: self.block_version,
             time_ms: self.time_ms,
             debtor,
-            has_balance: &|member| self.balances.has_balance(member),
+            has_balance: &|member| {
+                self.balances.get_member(member).iter().any(|balance| *balance != 0)
+                    || self.accounts.get_account(member).open_payment_count > 0
+            },
         };
         let Ok(next) = self.configuration.apply_operation(operation, &context) else {
             return Outcome::InvalidOperation;
         };
-        Arc::make_mut(self.balances).extend_to(&next);
         *self.configuration = Arc::new(next);
+        self.extend_accounts();
         match (&mut self.rule_state, operation) {
             (Some(state), Operation::ResetLedgerTime) => state.clock.reset_time(self.block.round),
             // An index may have a new validator, and f and k may be lower.

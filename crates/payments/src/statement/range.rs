@@ -231,6 +231,7 @@ mod tests {
                 rule_version: 4,
                 digest,
                 accounts_root: digest,
+                activity_root: digest,
                 time_decrease_heights,
                 is_time_reset_pending,
             };

@@ -19,8 +19,7 @@ const MAX_QUEUED_TASKS: usize = 8;
 pub(super) enum Task {
     Flush(Arc<FrozenMemtable>),
     Checkpoint {
-        user_state: Vec<u8>,
-        sync_files: Box<dyn FnOnce() -> Result<()> + Send>,
+        prepare_state: Box<dyn FnOnce() -> Result<Vec<u8>> + Send>,
         on_durable: Box<dyn FnOnce() + Send>,
     },
 }
@@ -122,9 +121,8 @@ impl Scheduler {
         let task = if compactor.has_excess_runs() { None } else { self.tasks.lock().pop_front() };
         match task {
             Some(Task::Flush(frozen)) => compactor.flush_memtable(&frozen)?,
-            Some(Task::Checkpoint { user_state, sync_files, on_durable }) => {
-                sync_files()?;
-                compactor.write_checkpoint(user_state)?;
+            Some(Task::Checkpoint { prepare_state, on_durable }) => {
+                compactor.write_checkpoint(prepare_state()?)?;
                 on_durable();
             }
             None if self.are_filters_stale.load(SeqCst) => compactor.resize_filters()?,

@@ -222,22 +222,22 @@ impl IdIndex {
         user_state: Vec<u8>,
         sync_files: impl FnOnce() -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        self.checkpoint_with_listener(user_state, sync_files, || ())
+        self.checkpoint_with_listener(|| sync_files().map(|()| user_state), || ())
     }
 
-    /// Like [`IdIndex::checkpoint`], and calls `on_durable` once the checkpoint is durable.
+    /// Like [`IdIndex::checkpoint`], but the job's `prepare_state` syncs the files and returns the
+    /// user state. Calls `on_durable` once the checkpoint is durable.
     pub fn checkpoint_with_listener(
         &mut self,
-        user_state: Vec<u8>,
-        sync_files: impl FnOnce() -> Result<()> + Send + 'static,
+        prepare_state: impl FnOnce() -> Result<Vec<u8>> + Send + 'static,
         on_durable: impl FnOnce() + Send + 'static,
     ) -> Result<()> {
         self.scheduler.check_health()?;
         if self.view.active_count > 0 {
             self.freeze_memtable()?;
         }
-        let (sync_files, on_durable) = (Box::new(sync_files), Box::new(on_durable));
-        self.scheduler.submit_task(Task::Checkpoint { user_state, sync_files, on_durable })
+        let (prepare_state, on_durable) = (Box::new(prepare_state), Box::new(on_durable));
+        self.scheduler.submit_task(Task::Checkpoint { prepare_state, on_durable })
     }
 
     /// Returns the pending disk work, unless there is none or an earlier job has not finished.

@@ -67,6 +67,13 @@ impl IdIndex {
         Ok(is_new)
     }
 
+    /// Adds `ids` to `staged`, with the values from `first_value` on. The caller knows that they are new.
+    pub fn stage_new_ids(&self, staged: &mut StagedEntries, ids: &[(u16, u128)], first_value: u64) {
+        for (&(debtor, id), value) in ids.iter().zip(first_value..) {
+            staged.push_entry(Entry { key: self.reader.compute_key(debtor, id), value }, id);
+        }
+    }
+
     /// Returns what [`Self::stage_if_absent`] would, and adds nothing.
     #[inline]
     pub fn is_absent(

@@ -124,6 +124,10 @@ impl TransferIndex for PlantedIndex {
         let keys = if self.ignores_keys { &[] } else { claim.keys };
         self.ids.insert_if_absent(IdClaim { keys, ..claim })
     }
+
+    fn is_absent(&mut self, claim: IdClaim) -> Result<bool, Infallible> {
+        self.ids.is_absent(claim)
+    }
 }
 
 impl StoredEntry {

@@ -1,0 +1,18 @@
+//! The root of a tree from its aligned subtrees, so that a caller can cache those that do not change.
+
+use super::hashing::{hash_level, hash_root};
+use crate::Digest;
+
+/// Returns the node above all `nodes`, which are consecutive nodes of one level.
+pub fn compute_top_node(mut nodes: Vec<Digest>) -> Digest {
+    while nodes.len() > 1 {
+        nodes = hash_level(&nodes);
+    }
+    nodes.first().copied().unwrap_or(Digest::ZERO)
+}
+
+/// Returns the root of `leaf_count` leaves. Each of `top_nodes` but the last covers the same power
+/// of two of them.
+pub fn join_top_nodes(top_nodes: Vec<Digest>, leaf_count: usize) -> Digest {
+    hash_root(&compute_top_node(top_nodes), leaf_count)
+}

@@ -1,0 +1,177 @@
+//! The queues of payments that wait for funds, and multilateral offsetting.
+//!
+//! A run takes the head of every queue, and drops the last payment of each debtor whose balance
+//! would fall below its floor, until none would. What remains is the largest set of prefixes that can
+//! settle together, in whichever order the debtors are visited. It includes every payment that could
+//! settle alone, so a credit needs no release mechanism of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pelham_types::{AccountId, Bundle, CurrencyCode, Instruction, LinkLeg, Outcome};
+
+use super::{BlockContext, payment::EarlierDebits};
+use crate::state::{Condition, OpenPayment, QueueId};
+
+/// The most payments that one run considers, unless there are more queues. Queues share them
+/// equally, so a long queue takes none from a short one.
+pub const MAX_OFFSETTING_STEPS: u64 = 1 << 16;
+/// A run is followed by 1 ms of ledger time without one, for each this many of its steps.
+pub const OFFSETTING_STEPS_PER_MS: u64 = 128;
+
+/// The payments of one queue that a run may still settle.
+struct Prefix {
+    id: QueueId,
+    payments: Vec<OpenPayment>,
+    /// The available balance above the floor, if all prefixes settle.
+    surplus: i128,
+}
+
+impl<Index> BlockContext<'_, Index> {
+    pub(super) fn queue_payment(
+        &mut self,
+        bundle: &Bundle,
+        instruction: &Instruction,
+        deadline_ms: u64,
+        is_urgent: bool,
+    ) -> Result<Outcome, Outcome> {
+        let terms = LinkLeg::from_instruction(bundle.debtor, instruction);
+        self.check_deadline(bundle, deadline_ms)?;
+        self.check_member_payment(&terms)?;
+        self.check_no_acceptance(terms.creditor)?;
+        let head = self.open_payments.iter_queue((terms.debtor, terms.currency)).next();
+        let is_first = head.is_none_or(|head| {
+            is_urgent && head.condition == Condition::Funds { is_urgent: false }
+        });
+        if is_first && self.check_transfer(&terms).is_ok() {
+            return Ok(Outcome::Settled);
+        }
+        self.open_payment(terms, deadline_ms, Condition::Funds { is_urgent })
+            .map(|()| Outcome::Queued)
+    }
+
+    /// Runs offsetting, unless the pause after the last run lasts.
+    pub(super) fn offset_queues(&mut self) {
+        let Some(state) = &mut self.rule_state else { return };
+        let (last_ms, pause_ms) = state.last_offsetting;
+        if self.time_ms.checked_sub(last_ms).is_some_and(|elapsed_ms| elapsed_ms < pause_ms) {
+            return;
+        }
+        let get_length = |(debtor, currency)| {
+            self.accounts.get_account(debtor).get_position(currency).queued_count
+        };
+        let ids = Vec::from_iter(self.open_payments.iter_queue_ids());
+        let lengths = Vec::from_iter(ids.iter().map(|id| u64::from(get_length(*id))));
+        let depth = compute_depth(lengths.clone());
+        let step_count: u64 = lengths.iter().map(|length| depth.min(*length)).sum();
+        let pause_ms = step_count / OFFSETTING_STEPS_PER_MS;
+        // Without a pause the state stays the same, so that an idle block changes nothing.
+        state.last_offsetting = if pause_ms > 0 { (self.time_ms, pause_ms) } else { (0, 0) };
+        let mut prefixes = Vec::from_iter(ids.into_iter().map(|id| self.select_prefix(id, depth)));
+        shorten_prefixes(&mut prefixes);
+        let overflowing = self.find_overflowing_currencies(&prefixes);
+        for prefix in prefixes.iter().filter(|prefix| !overflowing.contains(&prefix.id.1)) {
+            for payment in &prefix.payments {
+                self.end_queued_payment(payment, Outcome::Settled);
+            }
+        }
+    }
+
+    /// Returns the first `depth` payments of queue `id`, up to one that has expired or that the
+    /// debtor's controls hold back. Ends those that a suspension or a removal forbids.
+    fn select_prefix(&mut self, id: QueueId, depth: u64) -> Prefix {
+        let account = self.accounts.get_account(id.0);
+        let floor = account.get_position(id.1).balance_floor;
+        let (mut payments, mut forbidden) = (Vec::new(), Vec::new());
+        let (mut total, mut pair_totals) = (0, BTreeMap::<AccountId, i128>::new());
+        for payment @ OpenPayment { terms, .. } in
+            self.open_payments.iter_queue(id).take(depth as usize)
+        {
+            if payment.deadline_ms < self.time_ms {
+                break;
+            }
+            if let Err(outcome) = self.check_statuses(&terms) {
+                forbidden.push((payment, outcome));
+                continue;
+            }
+            let to_creditor = pair_totals.get(&terms.creditor).copied().unwrap_or(0);
+            let earlier = EarlierDebits { total, to_creditor };
+            if self
+                .check_controls(&terms)
+                .and_then(|()| self.check_window_limits(&terms, earlier))
+                .is_err()
+            {
+                break;
+            }
+            if !account.window_limits.is_empty() {
+                pair_totals.insert(terms.creditor, to_creditor + i128::from(terms.amount));
+            }
+            total += i128::from(terms.amount);
+            payments.push(payment);
+        }
+        forbidden.iter().for_each(|(payment, outcome)| self.end_queued_payment(payment, *outcome));
+        let surplus = i128::from(self.get_available(id.0, id.1)) - i128::from(floor) - total;
+        Prefix { id, payments, surplus }
+    }
+
+    /// Returns the currencies in which `prefixes` would overflow a balance. Those wait.
+    fn find_overflowing_currencies(&self, prefixes: &[Prefix]) -> BTreeSet<CurrencyCode> {
+        let mut net_credits = BTreeMap::<QueueId, i128>::new();
+        for OpenPayment { terms, .. } in prefixes.iter().flat_map(|prefix| &prefix.payments) {
+            *net_credits.entry((terms.debtor, terms.currency)).or_default() -=
+                i128::from(terms.amount);
+            *net_credits.entry((terms.creditor, terms.currency)).or_default() +=
+                i128::from(terms.amount);
+        }
+        net_credits.retain(|&(account, currency), amount| {
+            self.check_credit(account, currency, *amount).is_err()
+        });
+        net_credits.into_keys().map(|(_, currency)| currency).collect()
+    }
+
+    fn end_queued_payment(&mut self, payment: &OpenPayment, outcome: Outcome) {
+        let payment = self.open_payments.take_payment(payment.first_entry);
+        self.complete_payment(&payment, outcome, None);
+    }
+}
+
+/// Returns the most payments of each queue that keep a run within its steps, and at least 1.
+fn compute_depth(mut lengths: Vec<u64>) -> u64 {
+    lengths.sort_unstable();
+    let mut remaining_steps = MAX_OFFSETTING_STEPS;
+    for (index, length) in lengths.iter().enumerate() {
+        let share = remaining_steps / (lengths.len() - index) as u64;
+        if *length > share {
+            return share.max(1);
+        }
+        remaining_steps -= length;
+    }
+    MAX_OFFSETTING_STEPS
+}
+
+/// Drops payments until no debtor with one has a negative surplus. Each is dropped at most once.
+/// `prefixes` are in the order of their ids.
+fn shorten_prefixes(prefixes: &mut [Prefix]) {
+    let ids = Vec::from_iter(prefixes.iter().map(|prefix| prefix.id));
+    let find_creditor = |terms: &LinkLeg| ids.binary_search(&(terms.creditor, terms.currency)).ok();
+    for index in 0..prefixes.len() {
+        let payments = std::mem::take(&mut prefixes[index].payments);
+        for OpenPayment { terms, .. } in &payments {
+            if let Some(creditor) = find_creditor(terms) {
+                prefixes[creditor].surplus += i128::from(terms.amount);
+            }
+        }
+        prefixes[index].payments = payments;
+    }
+    let mut unchecked = Vec::from_iter(0..prefixes.len());
+    while let Some(index) = unchecked.pop() {
+        while prefixes[index].surplus < 0
+            && let Some(OpenPayment { terms, .. }) = prefixes[index].payments.pop()
+        {
+            prefixes[index].surplus += i128::from(terms.amount);
+            if let Some(creditor) = find_creditor(&terms) {
+                prefixes[creditor].surplus -= i128::from(terms.amount);
+                unchecked.push(creditor);
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The part of the [`LedgerState`] that follows from the blocks and their entries alone.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_types::{
+    AccountActivity, AccountId, ActivityProof, Digest, Entry, Height, LedgerState, RuleCommitment,
+};
+
+use super::MerkleTable;
+use crate::IdChain;
+
+/// Counters and the ID chain over all blocks from height 1.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateAccumulator {
+    entry_count: u64,
+    batch_count: u64,
+    id_chain: IdChain,
+    activity: ActivityTable,
+}
+
+/// The activity of the operator and of each member, by [`AccountActivity::get_index`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct ActivityTable(MerkleTable<AccountActivity>);
+
+impl StateAccumulator {
+    /// Adds the block at `height`, after which `account_count` accounts exist. Returns the bytes by
+    /// which the [`IdChain`] grows.
+    pub fn add_block(
+        &mut self,
+        height: Height,
+        account_count: usize,
+        batch_count: usize,
+        entries: &[Entry],
+    ) -> Vec<u8> {
+        self.entry_count += entries.len() as u64;
+        self.batch_count += batch_count as u64;
+        let table = &mut self.activity.0;
+        table.extend_to(account_count + 1, &AccountActivity::default());
+        let mut count_entry = |account| {
+            if let Some([activity]) = table.get_row_mut(AccountActivity::get_index(account)) {
+                activity.entry_count += 1;
+                activity.last_height = height;
+            }
+        };
+        for Entry { debtor, instruction, .. } in entries {
+            count_entry(*debtor);
+            if instruction.creditor != *debtor {
+                count_entry(instruction.creditor);
+            }
+        }
+        table.commit_rows();
+        self.id_chain.append_ids(entries.iter().map(Entry::get_key))
+    }
+
+    /// Returns the ID chain.
+    pub fn get_id_chain(&self) -> &IdChain {
+        &self.id_chain
+    }
+
+    pub(crate) fn get_activity(&self) -> &ActivityTable {
+        &self.activity
+    }
+
+    /// Returns the state that a version 2 header commits to.
+    pub fn build_state(
+        &self,
+        configuration_digest: Digest,
+        rules: Option<RuleCommitment>,
+    ) -> LedgerState {
+        LedgerState {
+            entry_count: self.entry_count,
+            batch_count: self.batch_count,
+            id_digest: self.id_chain.compute_digest(),
+            configuration_digest,
+            activity: if rules.is_none() {
+                self.activity.iter_accounts().collect()
+            } else {
+                Vec::new()
+            },
+            rules,
+        }
+    }
+}
+
+impl ActivityTable {
+    /// Returns the table with these rows.
+    pub fn new(activity: &[AccountActivity]) -> Self {
+        let mut table = MerkleTable::from_cells(1, activity);
+        table.commit_rows();
+        Self(table)
+    }
+
+    /// Returns the number of members, plus 1.
+    pub fn get_row_count(&self) -> usize {
+        self.0.get_row_count()
+    }
+
+    /// Iterates over the rows.
+    pub fn iter_accounts(&self) -> impl Iterator<Item = AccountActivity> {
+        self.0.iter_cells().copied()
+    }
+
+    /// Returns [`RuleCommitment::activity_root`].
+    pub fn compute_root(&self) -> Digest {
+        self.0.compute_root(None)
+    }
+
+    /// Returns the activity of `account`, if that exists.
+    pub fn get_account(&self, account: AccountId) -> Option<AccountActivity> {
+        Some(self.0.get_row(AccountActivity::get_index(account))?[0])
+    }
+
+    /// Returns the activity of `account` with its path, if that account exists.
+    pub fn prove_account(&self, account: AccountId) -> Option<ActivityProof> {
+        let activity = self.get_account(account)?;
+        let merkle_path = self.0.prove_leaf(AccountActivity::get_index(account), None);
+        Some(ActivityProof { activity, merkle_path })
+    }
+}
+
+impl BorshDeserialize for ActivityTable {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self::new(&Vec::deserialize_reader(reader)?))
+    }
+}

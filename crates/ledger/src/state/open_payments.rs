@@ -1,0 +1,322 @@
+//! The table of all reserved and queued payments.
+//!
+//! Payments are in *pages*, in the order of their first entries, and an answer names that entry. So
+//! a block changes few pages, and no index by the random transfer id exists. Headers commit to the
+//! pages. The indexes follow from them.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_types::{AccountId, CurrencyCode, Digest, Link, LinkLeg, client_protocol::Cursor};
+
+use super::{MerkleTable, sorted_map::SortedMap};
+
+const MAX_PAGE_PAYMENTS: usize = 32;
+/// A page with at most this many payments moves into the one before it, if that has room. So no
+/// order of answers leaves a page for each payment.
+const SPARSE_PAGE_PAYMENTS: usize = 8;
+const LAST_CURSOR: Cursor = Cursor { height: u64::MAX, position: u32::MAX };
+
+/// A payment without a final outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OpenPayment {
+    pub first_entry: Cursor,
+    pub terms: LinkLeg,
+    pub deadline_ms: u64,
+    pub condition: Condition,
+}
+
+/// What an open payment waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Condition {
+    Answer,
+    Funds { is_urgent: bool },
+    OtherLegs(RingPosition),
+}
+
+/// The fields of a [`LinkedReservation`](pelham_types::Kind::LinkedReservation).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RingPosition {
+    pub link: Link,
+    pub leg_index: u8,
+    pub previous_debtor: AccountId,
+    pub next_debtor: AccountId,
+}
+
+/// Payments whose first entries are at or after `start`, and before the start of any later page.
+/// An unused page has the default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Page {
+    start: Cursor,
+    payments: Vec<OpenPayment>,
+}
+
+/// A debtor and a currency.
+pub(crate) type QueueId = (AccountId, CurrencyCode);
+/// A deadline, and the first entry that orders equal ones.
+type ExpiryKey = (u64, Cursor);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OpenPayments {
+    pages: MerkleTable<Arc<Page>>,
+    /// For the start of each used page, its row and its key in `expiries`.
+    page_rows: SortedMap<Cursor, (u32, ExpiryKey)>,
+    unused_rows: SortedMap<u32, ()>,
+    /// For each used page, a lower bound on the keys of its payments. Only a sweep raises it.
+    expiries: SortedMap<ExpiryKey, ()>,
+    /// The queued payments with their deadlines, by queue, priority (false is urgent) and first entry.
+    queues: SortedMap<(QueueId, bool, Cursor), (LinkLeg, u64)>,
+    /// The first entries of linked reservations, by link, leg index and debtor.
+    legs: SortedMap<(Digest, u8, u8, AccountId), Cursor>,
+    /// The number of payments and their reserved amount, by debtor, creditor and currency.
+    pair_totals: SortedMap<(AccountId, AccountId, CurrencyCode), (u32, i64)>,
+}
+
+impl OpenPayment {
+    /// Returns the amount that the payment holds. A queued payment and a funding request hold none.
+    pub fn get_reserved_amount(&self) -> i64 {
+        match self.condition {
+            Condition::Funds { .. } => 0,
+            _ => self.terms.amount.max(0),
+        }
+    }
+
+    fn get_expiry_key(&self) -> ExpiryKey {
+        (self.deadline_ms, self.first_entry)
+    }
+}
+
+impl OpenPayments {
+    /// Builds the indexes of `pages`.
+    pub fn from_pages(pages: MerkleTable<Arc<Page>>) -> Self {
+        let mut table = Self { pages: pages.clone(), ..Self::default() };
+        for (row, page) in (0..).zip(pages.iter_cells()) {
+            match page.payments.iter().map(OpenPayment::get_expiry_key).min() {
+                Some(key) => table.set_expiry_key(page.start, row, None, key),
+                None => table.unused_rows.insert_value(row, ()),
+            }
+            page.payments.iter().for_each(|payment| table.index_payment(payment));
+        }
+        table
+    }
+
+    pub fn get_pages(&self) -> &MerkleTable<Arc<Page>> {
+        &self.pages
+    }
+
+    pub fn iter_payments(&self) -> impl Iterator<Item = &OpenPayment> {
+        self.pages.iter_cells().flat_map(|page| &page.payments)
+    }
+
+    /// Hashes the changed pages, and returns the root of all.
+    pub fn commit_root(&mut self) -> Digest {
+        self.pages.commit_rows();
+        self.pages.compute_root(None)
+    }
+
+    pub fn get_payment(&self, first_entry: Cursor) -> Option<&OpenPayment> {
+        let (_, (row, _)) = self.page_rows.find_last_up_to(&first_entry)?;
+        let payments = &self.get_page(*row).payments;
+        Some(&payments[payments.binary_search_by_key(&first_entry, |x| x.first_entry).ok()?])
+    }
+
+    /// Adds `payment`, whose first entry must be the latest.
+    pub fn insert_payment(&mut self, payment: OpenPayment) {
+        let key = payment.get_expiry_key();
+        let last = self.page_rows.get_last().copied();
+        let (start, row, old_key) = match last {
+            Some((start, (row, key))) if self.get_page(row).payments.len() < MAX_PAGE_PAYMENTS => {
+                (start, row, Some(key))
+            }
+            _ => (payment.first_entry, self.allocate_row(), None),
+        };
+        let page = self.get_page_mut(row);
+        page.start = start;
+        page.payments.push(payment);
+        if old_key.is_none_or(|old_key| key < old_key) {
+            self.set_expiry_key(start, row, old_key, key);
+        }
+        self.index_payment(&payment);
+    }
+
+    /// Removes the payment at `first_entry` if `is_selected` holds for it. It counts for its pair of
+    /// accounts until [`Self::release_payment`].
+    pub fn take_payment_if(
+        &mut self,
+        first_entry: Cursor,
+        is_selected: impl FnOnce(&OpenPayment) -> bool,
+    ) -> Option<OpenPayment> {
+        let &(start, (row, key)) = self.page_rows.find_last_up_to(&first_entry)?;
+        let payments = &self.get_page(row).payments;
+        let index = payments.binary_search_by_key(&first_entry, |x| x.first_entry).ok();
+        let index = index.filter(|index| is_selected(&payments[*index]))?;
+        let payments = &mut self.get_page_mut(row).payments;
+        let payment = payments.remove(index);
+        if payments.len() <= SPARSE_PAGE_PAYMENTS {
+            self.dissolve_page(start, row, key);
+        }
+        let LinkLeg { debtor, currency, .. } = payment.terms;
+        match payment.condition {
+            Condition::Answer => {}
+            Condition::Funds { is_urgent } => {
+                self.queues.remove_value(((debtor, currency), !is_urgent, first_entry));
+            }
+            Condition::OtherLegs(RingPosition { link, leg_index, .. }) => {
+                self.legs.remove_value((link.digest, link.leg_count, leg_index, debtor));
+            }
+        }
+        Some(payment)
+    }
+
+    /// # Panics
+    /// If no payment at `first_entry` is open.
+    pub fn take_payment(&mut self, first_entry: Cursor) -> OpenPayment {
+        self.take_payment_if(first_entry, |_| true).expect("the payment is open")
+    }
+
+    /// Subtracts a payment that was taken from the totals of its pair.
+    pub fn release_payment(&mut self, payment: &OpenPayment) {
+        let LinkLeg { debtor, creditor, currency, .. } = payment.terms;
+        self.pair_totals.update_value((debtor, creditor, currency), |totals| {
+            let (count, reserved) = totals.filter(|(count, _)| *count > 1)?;
+            Some((count - 1, reserved - payment.get_reserved_amount()))
+        });
+    }
+
+    /// Returns the payment with the earliest deadline, if that is before `time_ms`.
+    pub fn find_expired_payment(&mut self, time_ms: u64) -> Option<OpenPayment> {
+        loop {
+            let &(bound, ()) = self
+                .expiries
+                .get_first()
+                .filter(|((deadline_ms, _), ())| *deadline_ms < time_ms)?;
+            let &(start, (row, _)) = self.page_rows.find_last_up_to(&bound.1)?;
+            let payment = *self.get_page(row).payments.iter().min_by_key(|x| x.get_expiry_key())?;
+            if payment.get_expiry_key() == bound {
+                return Some(payment);
+            }
+            self.set_expiry_key(start, row, Some(bound), payment.get_expiry_key());
+        }
+    }
+
+    /// Returns the number of `debtor`'s payments to `creditor`.
+    pub fn count_pair_payments(&self, debtor: AccountId, creditor: AccountId) -> u32 {
+        let totals = self.pair_totals.iter_from((debtor, creditor, CurrencyCode([0; 3])));
+        let totals = totals.take_while(|(key, _)| (key.0, key.1) == (debtor, creditor));
+        totals.map(|(_, (count, _))| count).sum()
+    }
+
+    /// Returns the amount that is reserved for the debtor, the creditor and the currency of `terms`.
+    pub fn get_pair_reserved(&self, terms: &LinkLeg) -> i64 {
+        let totals = self.pair_totals.get_value(&(terms.debtor, terms.creditor, terms.currency));
+        totals.map_or(0, |(_, reserved)| *reserved)
+    }
+
+    /// Returns `debtor`'s open leg at `leg_index` of `link`.
+    pub fn find_leg(&self, link: Link, leg_index: u8, debtor: AccountId) -> Option<&OpenPayment> {
+        self.get_payment(*self.legs.get_value(&(link.digest, link.leg_count, leg_index, debtor))?)
+    }
+
+    /// Iterates over the queues that have a payment, in ascending order.
+    pub fn iter_queue_ids(&self) -> impl Iterator<Item = QueueId> {
+        let find_next =
+            |id: &QueueId| Some(self.queues.iter_from((*id, true, LAST_CURSOR)).next()?.0.0);
+        std::iter::successors(self.queues.get_first().map(|(key, _)| key.0), find_next)
+    }
+
+    /// Iterates over the payments of one queue, from its head.
+    pub fn iter_queue(&self, id: QueueId) -> impl Iterator<Item = OpenPayment> {
+        let items = self.queues.iter_from((id, false, Cursor::default()));
+        items.take_while(move |(key, _)| key.0 == id).map(|&(key, (terms, deadline_ms))| {
+            let condition = Condition::Funds { is_urgent: !key.1 };
+            OpenPayment { first_entry: key.2, terms, deadline_ms, condition }
+        })
+    }
+
+    fn index_payment(&mut self, payment: &OpenPayment) {
+        let &OpenPayment { first_entry, terms, deadline_ms, condition } = payment;
+        let LinkLeg { debtor, creditor, currency, .. } = terms;
+        self.pair_totals.update_value((debtor, creditor, currency), |totals| {
+            let (count, reserved) = totals.unwrap_or_default();
+            Some((count + 1, reserved.saturating_add(payment.get_reserved_amount())))
+        });
+        match condition {
+            Condition::Answer => {}
+            Condition::Funds { is_urgent } => {
+                self.queues.insert_value(
+                    ((debtor, currency), !is_urgent, first_entry),
+                    (terms, deadline_ms),
+                );
+            }
+            Condition::OtherLegs(RingPosition { link, leg_index, .. }) => {
+                self.legs
+                    .insert_value((link.digest, link.leg_count, leg_index, debtor), first_entry);
+            }
+        }
+    }
+
+    /// Frees the page at `start`, whose expiry key is `key`, if it is empty or the previous page has
+    /// room for its payments.
+    fn dissolve_page(&mut self, start: Cursor, row: u32, key: ExpiryKey) {
+        let page = self.get_page(row);
+        if let Some(least_key) = page.payments.iter().map(OpenPayment::get_expiry_key).min() {
+            let previous = self.page_rows.find_last_before(&start).filter(|(_, (row, _))| {
+                self.get_page(*row).payments.len() + page.payments.len() <= MAX_PAGE_PAYMENTS
+            });
+            let Some(&(previous_start, (previous_row, previous_key))) = previous else { return };
+            let payments = std::mem::take(&mut self.get_page_mut(row).payments);
+            self.get_page_mut(previous_row).payments.extend(payments);
+            self.expiries.remove_value(key);
+            self.set_expiry_key(
+                previous_start,
+                previous_row,
+                Some(previous_key),
+                previous_key.min(least_key),
+            );
+        } else {
+            self.expiries.remove_value(key);
+        }
+        *self.get_page_mut(row) = Page::default();
+        self.page_rows.remove_value(start);
+        self.unused_rows.insert_value(row, ());
+    }
+
+    fn set_expiry_key(
+        &mut self,
+        start: Cursor,
+        row: u32,
+        old_key: Option<ExpiryKey>,
+        key: ExpiryKey,
+    ) {
+        old_key.into_iter().for_each(|old_key| self.expiries.remove_value(old_key));
+        self.expiries.insert_value(key, ());
+        self.page_rows.insert_value(start, (row, key));
+    }
+
+    /// Returns the lowest unused row, which may be a new one.
+    fn allocate_row(&mut self) -> u32 {
+        if let Some(&(row, ())) = self.unused_rows.get_first() {
+            self.unused_rows.remove_value(row);
+            return row;
+        }
+        let row = self.pages.get_row_count();
+        self.pages.extend_to(row + 1, &Arc::default());
+        row as u32
+    }
+
+    fn get_page(&self, row: u32) -> &Page {
+        &self.pages.get_row(row as usize).expect("an indexed row exists")[0]
+    }
+
+    fn get_page_mut(&mut self, row: u32) -> &mut Page {
+        Arc::make_mut(&mut self.pages.get_row_mut(row as usize).expect("an indexed row exists")[0])
+    }
+}
+
+impl PartialEq for OpenPayments {
+    fn eq(&self, other: &Self) -> bool {
+        self.pages == other.pages
+    }
+}
+
+impl Eq for OpenPayments {}
