@@ -37,7 +37,7 @@ install_cargo_tool() {
 
 install_system_tools() {
     install_debian_packages curl:curl shellcheck:shellcheck faketime:faketime jq:jq \
-        chromium:chromium chromedriver:chromium-driver strace:strace ||
+        chromium:chromium chromedriver:chromium-driver strace:strace softhsm2-util:softhsm2 ||
         add_note "cannot install the missing Debian packages"
     install_promtool || add_note "cannot download promtool"
 }

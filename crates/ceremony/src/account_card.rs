@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use pelham_crypto::signature::PublicKey;
-use pelham_types::MemberIdentity;
+use pelham_types::{MemberIdentity, PublicKeyPair};
 use serde::{Deserialize, Serialize};
 
 use crate::card::{MemberCard, OperatorCard, Profile};
 use crate::directory::PrivateDirectory;
 use crate::files::{MAX_FOREIGN_FILE_BYTES, load_json, save_json};
-use crate::{CeremonyError, policy};
+use crate::{CeremonyError, KeyArguments, policy};
 
 /// `account.json`, of a bank without a validator.
 #[derive(Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct AccountCard {
     pub identity: MemberIdentity,
     /// Its client key.
     pub client_key: PublicKey,
+    /// The key to which its payloads are encrypted, unless that is `client_key`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption_key: Option<PublicKey>,
 }
 
 #[derive(Deserialize)]
@@ -29,12 +32,20 @@ enum AnyCard {
 }
 
 impl AccountCard {
+    fn new(identity: MemberIdentity, pair: PublicKeyPair) -> Self {
+        Self { identity, client_key: pair.key, encryption_key: pair.encryption_key }
+    }
+
     /// Writes the key, `client.toml` and the card, and returns the card's path. An existing key is kept.
-    pub fn create(directory: &Path, identity: MemberIdentity) -> Result<PathBuf, CeremonyError> {
+    pub fn create(
+        directory: &Path,
+        identity: MemberIdentity,
+        arguments: &KeyArguments,
+    ) -> Result<PathBuf, CeremonyError> {
         policy::check_identity(&identity)?;
-        let key = PrivateDirectory::create(directory)?.create_client("client.key")?;
+        let key = PrivateDirectory::create(directory)?.create_client("client.key", arguments)?;
         let path = directory.join("account.json");
-        save_json(&path, &Self { identity, client_key: key.get_public_key() })?;
+        save_json(&path, &Self::new(identity, key.get_public_pair()))?;
         Ok(path)
     }
 
@@ -44,15 +55,17 @@ impl AccountCard {
             AnyCard::Account(card) => Ok(card),
             AnyCard::Member(card) => {
                 card.check_validity()?;
+                let pair = card.identity.get_client_pair();
                 let Profile { name, bic, clearing_id, .. } = card.identity.profile;
                 let identity = MemberIdentity { name, bic, clearing_id };
-                Ok(Self { identity, client_key: card.identity.client_key })
+                Ok(Self::new(identity, pair))
             }
         }
     }
 }
 
-/// Returns the key in an `operator.json`.
-pub fn load_operator_key(path: &Path) -> Result<PublicKey, CeremonyError> {
-    Ok(load_json::<OperatorCard>(path, MAX_FOREIGN_FILE_BYTES)?.operator_key)
+/// Returns the keys in an `operator.json`.
+pub fn load_operator_key(path: &Path) -> Result<PublicKeyPair, CeremonyError> {
+    let OperatorCard { operator_key, encryption_key } = load_json(path, MAX_FOREIGN_FILE_BYTES)?;
+    Ok(PublicKeyPair { key: operator_key, encryption_key })
 }

@@ -2,10 +2,11 @@
 
 use borsh::BorshSerialize;
 use pelham_crypto::ring::{PossessionProof, RingPublicKey};
-use pelham_crypto::signature::{PublicKey, Signature, SigningKey, VerifyingKey};
+use pelham_crypto::signature::{PublicKey, Signature, VerifyingKey};
 use pelham_crypto::threshold::ShareKey;
 use pelham_crypto::{Digest, hash_value};
-use pelham_types::Member;
+use pelham_signer::Signer;
+use pelham_types::{ClientKey, Member, PublicKeyPair};
 use serde::{Deserialize, Serialize};
 
 use crate::CeremonyError;
@@ -43,6 +44,10 @@ pub struct Identity {
     pub client_key: PublicKey,
     ring_key: RingPublicKey,
     ring_possession: PossessionProof,
+    /// Absent in a card of a release before 0.7.0. The card's signatures cover it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    encryption_key: Option<PublicKey>,
 }
 
 /// `member.json`: an identity with proof that one owner holds all three keys.
@@ -59,6 +64,8 @@ pub struct MemberCard {
 #[serde(deny_unknown_fields)]
 pub struct OperatorCard {
     pub operator_key: PublicKey,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption_key: Option<PublicKey>,
 }
 
 impl Profile {
@@ -90,7 +97,14 @@ impl Profile {
 
 impl Identity {
     fn compute_digest(&self) -> Digest {
-        hash_value("pelham/ceremony/card/v1", self)
+        match self.encryption_key {
+            None => hash_value("pelham/ceremony/card/v1", self),
+            Some(key) => hash_value("pelham/ceremony/card/v2", &(key, self)),
+        }
+    }
+
+    pub fn get_client_pair(&self) -> PublicKeyPair {
+        PublicKeyPair { key: self.client_key, encryption_key: self.encryption_key }
     }
 
     pub fn has_keys(&self, keys: &MemberKeys) -> bool {
@@ -99,7 +113,8 @@ impl Identity {
     }
 
     pub fn build_member(&self, share_key: ShareKey) -> Member {
-        let Self { profile, validator_key, client_key, ring_key, ring_possession } = self.clone();
+        let Self { profile, validator_key, client_key, ring_key, ring_possession, .. } =
+            self.clone();
         let Profile { name, bic, clearing_id, mesh_address, service_address } = profile;
         Member {
             name,
@@ -117,7 +132,11 @@ impl Identity {
 }
 
 impl MemberCard {
-    pub fn new(profile: Profile, keys: &MemberKeys, client_key: &SigningKey) -> Self {
+    pub fn new(
+        profile: Profile,
+        keys: &MemberKeys,
+        client_key: &ClientKey,
+    ) -> Result<Self, CeremonyError> {
         let validator_key = keys.identity.get_public_key();
         let context = Member::get_possession_context(&validator_key);
         let identity = Identity {
@@ -126,13 +145,14 @@ impl MemberCard {
             client_key: client_key.get_public_key(),
             ring_key: keys.ring.get_public_key(),
             ring_possession: keys.ring.prove_possession(&context, &mut rand::rng()),
+            encryption_key: client_key.get_public_pair().encryption_key,
         };
         let digest = identity.compute_digest();
-        Self {
+        Ok(Self {
             identity,
             validator_signature: keys.identity.sign(&digest),
-            client_signature: client_key.sign(&digest),
-        }
+            client_signature: Signer::new(client_key).sign_digest_blocking(&digest)?,
+        })
     }
 
     pub fn check_validity(&self) -> Result<(), CeremonyError> {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use pelham_config::load_network;
 use pelham_crypto::Digest;
-use pelham_types::{Currency, FaultBounds, OperatorPolicy, ValidatorIndex};
+use pelham_types::{Currency, FaultBounds, OperatorPolicy, PublicKeyPair, ValidatorIndex};
 use rand::Rng;
 
 use crate::attempt::{Attempt, Interruption};
@@ -16,7 +16,7 @@ use crate::exchange::{Exchange, Slot};
 use crate::files::{MAX_FOREIGN_FILE_BYTES, load_json};
 use crate::message::{Acceptance, Answer, Body, Commitment, Confirmation, Dealing, Verdict};
 use crate::plan::{CheckedPlan, CommitteeKeys, Plan};
-use crate::{CeremonyError, Report, load_operator_key, policy};
+use crate::{CeremonyError, KeyArguments, Report, load_operator_key, policy};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -37,12 +37,16 @@ enum Command {
         directory: PathBuf,
         #[command(flatten)]
         profile: Profile,
+        #[command(flatten)]
+        key: KeyArguments,
     },
     /// Generate the settlement operator's key and its public card, operator.json.
     OperatorKeygen {
         /// The operator's private directory.
         #[arg(long)]
         directory: PathBuf,
+        #[command(flatten)]
+        key: KeyArguments,
     },
     /// Collect the cards into a plan, and print its hash. This needs no secret.
     Plan(PlanArguments),
@@ -161,13 +165,14 @@ pub fn run(
     show_progress: impl FnMut(&Report),
 ) -> Result<Report, CeremonyError> {
     match arguments.command {
-        Command::Keygen { directory, profile } => {
+        Command::Keygen { directory, profile, key } => {
             policy::check_profile(&profile)?;
-            let card_file = PrivateDirectory::create(&directory)?.create_member_card(profile)?;
+            let card_file =
+                PrivateDirectory::create(&directory)?.create_member_card(profile, &key)?;
             Ok(Report::CardCreated { card_file })
         }
-        Command::OperatorKeygen { directory } => {
-            let card_file = PrivateDirectory::create(&directory)?.create_operator_card()?;
+        Command::OperatorKeygen { directory, key } => {
+            let card_file = PrivateDirectory::create(&directory)?.create_operator_card(&key)?;
             Ok(Report::CardCreated { card_file })
         }
         Command::Plan(arguments) => create_plan(arguments),
@@ -200,8 +205,9 @@ fn parse_currency(text: &str) -> Result<Currency, &'static str> {
 fn create_plan(arguments: PlanArguments) -> Result<Report, CeremonyError> {
     arguments.currencies.iter().copied().try_for_each(policy::check_currency)?;
     let defaults = FaultBounds::from_validator_count(arguments.cards.len())?;
-    let mut other_keys: Vec<_> =
+    let operators: Vec<_> =
         arguments.operators.iter().map(|path| load_operator_key(path)).collect::<Result<_, _>>()?;
+    let mut other_keys = Vec::from_iter(operators.iter().map(|pair| pair.key));
     let threshold = arguments.operator_threshold;
     policy::check_operator_count(other_keys.len(), threshold)?;
     // `--operator-threshold 1` is itself the explicit choice of a single key.
@@ -219,7 +225,10 @@ fn create_plan(arguments: PlanArguments) -> Result<Report, CeremonyError> {
         operator_key: other_keys.remove(0),
         operator_policy: OperatorPolicy { other_keys, threshold },
         excludes_old_releases: true,
-        version_2: Some(crate::plan::Version2Fields { id_element: arguments.id_element }),
+        version_2: Some(crate::plan::Version2Fields {
+            id_element: arguments.id_element,
+            operator_encryption_keys: PublicKeyPair::collect_encryption_keys(operators),
+        }),
         members: cards.collect::<Result<_, _>>()?,
     })?;
     policy::check_plan(&plan.content)?;

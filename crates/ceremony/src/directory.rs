@@ -12,16 +12,17 @@ use pelham_config::{
 use pelham_crypto::Digest;
 use pelham_crypto::ring::RingSecretKey;
 use pelham_crypto::signature::SigningKey;
+use pelham_signer::KeyLocation;
 use pelham_storage::DiskFileSystem;
-use pelham_types::{Genesis, Network, ValidatorKeys};
+use pelham_types::{ClientKey, ClientKeys, Genesis, Network, ValidatorKeys};
 use pelham_validator::{ValidatorError, check_directory_owner, create_first_log};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::CeremonyError;
 use crate::card::{MemberCard, OperatorCard, Profile};
 use crate::files::{allow_missing, load_json, save_json};
 use crate::message::{Body, Signed};
+use crate::{CeremonyError, KeyArguments};
 
 const GENESIS_NAME: &str = "genesis.json";
 const VALIDATOR_KEY_NAME: &str = "validator.key";
@@ -93,12 +94,16 @@ impl PrivateDirectory {
     }
 
     /// Writes the member's card and returns its path. Existing keys are kept.
-    pub fn create_member_card(&self, profile: Profile) -> Result<PathBuf, CeremonyError> {
+    pub fn create_member_card(
+        &self,
+        profile: Profile,
+        arguments: &KeyArguments,
+    ) -> Result<PathBuf, CeremonyError> {
         let keys = load_or_create_secret(&self.get_member_keys_path(), || {
             let rng = &mut rand::rng();
             MemberKeys { identity: SigningKey::generate(rng), ring: RingSecretKey::generate(rng) }
         })?;
-        let card = MemberCard::new(profile, &keys, &self.create_client("client.key")?);
+        let card = MemberCard::new(profile, &keys, &self.create_client("client.key", arguments)?)?;
         card.check_validity()?;
         let path = self.path.join("member.json");
         save_json(&path, &card)?;
@@ -106,16 +111,21 @@ impl PrivateDirectory {
     }
 
     /// Writes the operator's card and returns its path. An existing key is kept.
-    pub fn create_operator_card(&self) -> Result<PathBuf, CeremonyError> {
+    pub fn create_operator_card(&self, arguments: &KeyArguments) -> Result<PathBuf, CeremonyError> {
         let path = self.path.join("operator.json");
+        let pair = self.create_client("operator.key", arguments)?.get_public_pair();
         save_json(
             &path,
-            &OperatorCard { operator_key: self.create_client("operator.key")?.get_public_key() },
+            &OperatorCard { operator_key: pair.key, encryption_key: pair.encryption_key },
         )?;
         Ok(path)
     }
 
-    pub fn create_client(&self, key_name: &str) -> Result<SigningKey, CeremonyError> {
+    pub fn create_client(
+        &self,
+        key_name: &str,
+        arguments: &KeyArguments,
+    ) -> Result<ClientKey, CeremonyError> {
         let config_path = self.path.join("client.toml");
         let config = ClientConfig::new(GENESIS_NAME, key_name);
         match allow_missing(ClientConfig::load(&config_path))? {
@@ -124,9 +134,16 @@ impl PrivateDirectory {
             Some(existing) if existing.key_file.ends_with(key_name) => {}
             Some(_) => return Err(CeremonyError::AlreadyExists(config_path)),
         }
-        Ok(load_or_create_secret(&self.path.join(key_name), || {
-            SigningKey::generate(&mut rand::rng())
-        })?)
+        let (path, location) = (self.path.join(key_name), arguments.signing_key.as_ref());
+        if let Some(keys) = allow_missing(load_secret::<ClientKeys>(&path))? {
+            return match location.is_none_or(|location| location.has_key(keys.get_current())) {
+                true => Ok(keys.get_current().clone()),
+                false => Err(CeremonyError::OtherKeyLocation(path)),
+            };
+        }
+        let key = location.unwrap_or(&KeyLocation::File).generate_key()?;
+        save_secret(&path, &key)?;
+        Ok(key)
     }
 
     /// Writes everything that the validator needs. The genesis comes last, so the validator cannot

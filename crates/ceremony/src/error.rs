@@ -62,6 +62,10 @@ pub enum CeremonyError {
     KeyGeneration(String),
     #[error("cannot create the validator's first log: {0}")]
     FirstLog(#[from] ValidatorError),
+    #[error("{0} already has a key at another location; name a new directory")]
+    OtherKeyLocation(PathBuf),
+    #[error(transparent)]
+    Token(#[from] pelham_signer::TokenError),
 }
 
 /// Why a member is excluded.

@@ -7,7 +7,8 @@ use pelham_crypto::signature::{PublicKey, VerifyingKey};
 use pelham_crypto::threshold::{Certificate, CommitteeKey, ShareKey};
 use pelham_crypto::{Digest, hash_value};
 use pelham_types::{
-    Currency, FaultBounds, Genesis, IdElement, Member, OperatorPolicy, Timing, ValidatorIndex,
+    Currency, EncryptionKeys, FaultBounds, Genesis, GenesisError, IdElement, Member,
+    OperatorPolicy, PublicKeyPair, Timing, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,10 +42,12 @@ pub struct Plan {
 }
 
 /// The fields that version 2 of the genesis adds.
-#[derive(Clone, Copy, Debug, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Version2Fields {
     pub id_element: Option<IdElement>,
+    /// Those of the members are in their cards.
+    pub operator_encryption_keys: EncryptionKeys,
 }
 
 /// The public result of the key generation.
@@ -69,8 +72,11 @@ impl Plan {
     }
 
     pub fn build_genesis(&self, keys: &CommitteeKeys, election_seed: Certificate) -> Genesis {
+        let pairs = self.members.iter().map(|card| card.identity.get_client_pair());
+        let mut encryption_keys = PublicKeyPair::collect_encryption_keys(pairs);
+        encryption_keys.extend(self.iter_operator_encryption_keys());
         Genesis {
-            encryption_keys: Default::default(),
+            encryption_keys,
             format_version: if self.version_2.is_some() { Genesis::FORMAT_VERSION } else { 1 },
             name: self.name.clone(),
             is_development: false,
@@ -85,8 +91,12 @@ impl Plan {
             members: self.build_members(&keys.share_keys),
             operator_policy: self.operator_policy.clone(),
             excludes_old_releases: self.excludes_old_releases,
-            id_element: self.version_2.and_then(|fields| fields.id_element),
+            id_element: self.version_2.as_ref().and_then(|fields| fields.id_element),
         }
+    }
+
+    fn iter_operator_encryption_keys(&self) -> impl Iterator<Item = (&PublicKey, &PublicKey)> {
+        self.version_2.iter().flat_map(|fields| &fields.operator_encryption_keys)
     }
 }
 
@@ -101,7 +111,13 @@ impl CheckedPlan {
         for key in content.operator_policy.other_keys.iter().chain([&content.operator_key]) {
             VerifyingKey::new(key)?;
         }
-        let hash = match content.version_2 {
+        // Otherwise the coordinator could choose who reads a member's payloads.
+        for (key, _) in content.iter_operator_encryption_keys() {
+            if content.members.iter().any(|card| card.identity.client_key == *key) {
+                return Err(GenesisError::UnrelatedEncryptionKey(*key).into());
+            }
+        }
+        let hash = match &content.version_2 {
             None => hash_value("pelham/ceremony/plan/v1", &content),
             Some(fields) => hash_value("pelham/ceremony/plan/v2", &(fields, &content)),
         };

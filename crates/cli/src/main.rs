@@ -13,7 +13,7 @@ mod session;
 mod signals;
 mod views;
 
-use std::process::ExitCode;
+use std::io::{self, Write};
 
 use clap::Parser;
 
@@ -30,11 +30,13 @@ struct Arguments {
     command: commands::Command,
 }
 
-fn main() -> ExitCode {
+fn main() {
     signals::block_hangup();
     let exit = Arguments::parse().command.run().unwrap_or_else(|error| {
         output::print_note(format_args!("error: {error:#}"));
         exit::Exit::from_error(&error)
     });
-    ExitCode::from(exit as u8)
+    _ = io::stdout().flush();
+    // The exit handlers of a PKCS#11 library would free what its running calls still use.
+    pelham_runtime::exit_process(exit as i32)
 }

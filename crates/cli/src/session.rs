@@ -10,6 +10,7 @@ use anyhow::{anyhow, ensure};
 use pelham_client::{Client, ClientOptions, KeyLoader, ReadError, ReadOptions};
 use pelham_config::{ClientConfig, CsvConfig, load_network, load_secret};
 use pelham_payments::{HeightTracker, Settler};
+use pelham_signer::{Signer, TokenError};
 use pelham_types::{
     AccountId, CertifiedConfiguration, ClientKeys, Configuration, Currency, CurrencyCode, Height,
     Network, OPERATOR, ValidatorIndex, input::parse_member,
@@ -99,7 +100,7 @@ impl ClientArguments {
     /// Like [`Self::open_session`], but waits as long as for an outcome. If no configuration arrives,
     /// the session's submissions send nothing, and report their outcomes as unknown.
     pub async fn open_payment_session(&self) -> anyhow::Result<Session> {
-        let files = self.load_files()?;
+        let files = self.load_files().await?;
         let started_at = Instant::now();
         let result =
             run_until_termination(files.retry_connection(files.options.receipt_timeout)).await?;
@@ -114,7 +115,7 @@ impl ClientArguments {
     /// Like [`Self::open_member_session`] for a connector, which also starts during an outage. It
     /// checks each request against a recent configuration.
     pub async fn open_connector_session(&self) -> anyhow::Result<Session> {
-        let files = self.load_files()?;
+        let files = self.load_files().await?;
         let timeout = match files.network.genesis_configuration.find_owner(&files.keys) {
             Some(_) => files.options.read_timeout.min(CONNECTOR_START_TIMEOUT),
             None => files.options.read_timeout,
@@ -137,10 +138,11 @@ impl ClientArguments {
         self.open_payment_session().await?.require_member()
     }
 
-    fn load_files(&self) -> anyhow::Result<ClientFiles> {
+    async fn load_files(&self) -> anyhow::Result<ClientFiles> {
         let ClientConfig { genesis_file, key_file, csv, unique_transaction_id, .. } =
             ClientConfig::load(&self.config)?;
-        let (network, keys) = (load_network(&genesis_file)?, load_secret(&key_file)?);
+        let network = load_network(&genesis_file)?;
+        let keys = select_available_key(load_secret(&key_file)?).await?;
         let path = key_file.clone();
         let key_loader = Some(KeyLoader::new(move || load_secret(&path).ok()));
         let mut options = ClientOptions { key_loader, ..ClientOptions::default() };
@@ -154,7 +156,7 @@ impl ClientArguments {
         &self,
         validator: Option<ValidatorIndex>,
     ) -> anyhow::Result<Session> {
-        let files = self.load_files()?;
+        let files = self.load_files().await?;
         let client = files.connect_client(validator).await;
         Ok(self.build_session(client.map_err(|error| files.explain_error(error))?, files))
     }
@@ -219,7 +221,10 @@ impl ClientFiles {
             ReadError::KeyRefused => {
                 format!("cannot find the account of {}", self.key_file.display())
             }
-            _ => "cannot read the ledger's configuration".into(),
+            _ => match self.keys.iter().find_map(|key| Signer::new(key).get_last_failure()) {
+                Some(failure) => format!("cannot read the ledger's configuration ({failure})"),
+                None => "cannot read the ledger's configuration".into(),
+            },
         };
         convert_read_error(error).context(context)
     }
@@ -326,6 +331,22 @@ impl Session {
     }
 }
 
+/// Fails if the current key's token cannot sign, unless the file has a pending key that can. The
+/// operators may have installed that one in place of a lost token.
+async fn select_available_key(mut keys: ClientKeys) -> Result<ClientKeys, TokenError> {
+    let Err(error) = Signer::new(keys.get_current()).check_availability().await else {
+        return Ok(keys);
+    };
+    for key in keys.get_pending().to_vec().into_iter().rev() {
+        if Signer::new(&key).check_availability().await.is_ok() {
+            print_note(format_args!("note: trying the key {}: {error}", key.get_public_key()));
+            keys.rotate(key);
+            return Ok(keys);
+        }
+    }
+    Err(error)
+}
+
 /// Gives a failed read its exit code.
 pub fn convert_read_error(error: ReadError) -> anyhow::Error {
     match error {
@@ -338,7 +359,8 @@ pub fn convert_read_error(error: ReadError) -> anyhow::Error {
 
 /// Prints the cause of recent unknown outcomes, if a validator named one.
 pub fn explain_unknown_outcomes(client: &Client) {
-    if let Some(cause) = client.explain_unknown_outcome() {
+    let cause = client.explain_unknown_outcome().map(String::from);
+    if let Some(cause) = client.find_key_failure().or(cause) {
         print_note(format_args!("note: {cause}"));
     }
 }

@@ -76,13 +76,15 @@ async fn send_bundle(
         let (mut reader, mut writer) = endpoint.connect(gateway).await.ok()?;
         // The key may have been replaced since an earlier attempt.
         let key = &endpoint.get_credentials().key;
-        let (bundle, payloads) = action.sign_submission(
+        let (mut bundle, payloads) = action.build_unsigned_bundle(
             &endpoint.network,
             endpoint.member,
-            key,
+            key.get_public_key(),
             submitted_at_ms,
             Some(nonce),
         );
+        bundle.signature =
+            key.sign_digest(&bundle.compute_digest(&endpoint.network.id)).await.ok()?;
         let request = ClientRequest::Submit { bundle, payloads: payloads.into() };
         writer.write_message(&wire::encode_message(&(0u64, request))).await.ok()?;
         loop {

@@ -2,11 +2,11 @@
 
 use std::{fmt, sync::Arc};
 
-use pelham_crypto::signature::SigningKey;
+use pelham_signer::Signer;
 use pelham_tls::Identity;
 use pelham_types::{AccountId, ClientKeys, Configuration, Digest, Network};
 
-use crate::{FingerprintKeys, encryption::PayloadCipher};
+use crate::{Client, FingerprintKeys, encryption::PayloadCipher};
 
 /// Reads the member's keys as they are now.
 #[derive(Clone)]
@@ -31,7 +31,7 @@ impl fmt::Debug for KeyLoader {
 
 /// Everything that is derived from the member's keys.
 pub(crate) struct Credentials {
-    pub key: SigningKey,
+    pub key: Signer,
     pub cipher: PayloadCipher,
     pub identity: Identity,
     network_id: Digest,
@@ -40,25 +40,54 @@ pub(crate) struct Credentials {
 
 impl Credentials {
     pub fn new(network: &Network, member: AccountId, keys: ClientKeys) -> Arc<Self> {
-        let key = keys.get_current().clone();
-        let identity = Identity::new(&key.to_bytes(), network.id.0);
+        let key = Signer::new(keys.get_current());
+        let identity = key.build_identity(&network.id);
         let cipher = PayloadCipher::new(network.id, member, keys);
         Arc::new(Self { key, identity, cipher, network_id: network.id, member })
     }
 
-    /// Derives the MAC keys of the loaded keys that `configuration` lists for the member. Returns
-    /// `None` if it lacks the signing key.
+    /// Derives a MAC key from each loaded decryption key that `configuration` lists for the member.
+    /// Returns `None` without that of the signing key.
     pub fn derive_fingerprint_keys(
         &self,
         configuration: &Configuration,
     ) -> Option<FingerprintKeys> {
         let records = configuration.get_keys(self.member)?.get_records();
-        let find_index = |key: &SigningKey| {
-            let public_key = key.get_public_key();
-            records.iter().position(|record| record.key == public_key).map(|index| index as u16)
+        let keys = self.cipher.get_keys();
+        let find_secret = |public_key| {
+            let index = records.iter().position(|record| record.key == public_key)?;
+            Some((
+                index as u16,
+                keys.find_decryption_key(&configuration.get_encryption_key(public_key))?,
+            ))
         };
-        let (signing_key, keys) = ((find_index(&self.key)?, &self.key), self.cipher.get_keys());
-        let retired = keys.iter().skip(1).filter_map(|key| Some((find_index(key)?, key)));
-        Some(FingerprintKeys::new(self.network_id, [signing_key].into_iter().chain(retired)))
+        let current = find_secret(self.key.get_public_key())?;
+        let others = keys.iter().skip(1).filter_map(|key| find_secret(key.get_public_key()));
+        Some(FingerprintKeys::new(self.network_id, [current].into_iter().chain(others)))
+    }
+}
+
+impl Client {
+    /// Returns the signer of the key in use.
+    pub fn get_signer(&self) -> Signer {
+        self.endpoint.get_credentials().key.clone()
+    }
+
+    /// Returns why the key in use can send no payment: its token has failed, or its decryption key is
+    /// missing. Payments wait until their timeouts, and are then unknown.
+    pub fn find_key_failure(&self) -> Option<String> {
+        let (credentials, configuration) =
+            (self.endpoint.get_credentials(), self.get_configuration());
+        let public_key = credentials.key.get_public_key();
+        let is_listed = configuration.find_key(&public_key).is_some();
+        let encryption_key = configuration.get_encryption_key(public_key);
+        if is_listed && credentials.cipher.get_keys().find_decryption_key(&encryption_key).is_none()
+        {
+            return Some(format!(
+                "the key file lacks the secret of the registered encryption key {encryption_key}; \
+                 restore the file, or run `pelham key rotate`"
+            ));
+        }
+        credentials.key.get_last_failure().map(|error| error.to_string())
     }
 }

@@ -26,9 +26,9 @@ const NO_CREDITOR_KEY: u16 = u16::MAX;
 pub(crate) struct PayloadCipher {
     network_id: Digest,
     member: AccountId,
-    /// The key from which new payloads are encrypted.
+    /// The signing key, from whose encryption key new payloads are encrypted.
     own_key: PublicKey,
-    /// The current one is the secret of `own_key`.
+    /// The current one is that of `own_key`.
     keys: Mutex<ClientKeys>,
     /// By own key and peer key. Bounded by the configuration's key histories.
     pairwise_keys: Mutex<HashMap<[PublicKey; 2], Arc<PairwiseKey>>>,
@@ -63,13 +63,7 @@ impl PayloadCipher {
     /// Also decrypts with `added_keys` from now on.
     pub fn add_keys(&self, added_keys: &ClientKeys) {
         let mut keys = self.keys.lock();
-        let current_key = keys.get_current().clone();
-        for key in added_keys.iter() {
-            if keys.find_key(&key.get_public_key()).is_none() {
-                keys.rotate(key.clone());
-                keys.rotate(current_key.clone());
-            }
-        }
+        added_keys.iter().cloned().for_each(|key| keys.add_pending(key));
     }
 
     /// Encrypts to the current keys in `configuration`. Also returns the digests of each transfer
@@ -79,9 +73,10 @@ impl PayloadCipher {
         configuration: &Configuration,
         transfers: &[Transfer],
     ) -> Option<(BundleContent, Vec<Option<PayloadDigests>>)> {
-        let own_key = self.own_key;
+        let own_key = configuration.get_encryption_key(self.own_key);
         let own_records = configuration.get_keys(self.member)?.get_records();
-        let debtor_key_index = own_records.iter().position(|record| record.key == own_key)? as u16;
+        let debtor_key_index =
+            own_records.iter().position(|record| record.key == self.own_key)? as u16;
         let select_key = |reader| {
             let (index, key) = configuration.find_encryption_key(reader)?;
             Some((index, self.get_pairwise_key(own_key, key)?))
@@ -153,7 +148,8 @@ impl PayloadCipher {
     ) -> Result<EnvelopeKey, PayloadResult> {
         let find_key = |owner, index: u16| {
             let records = configuration.get_keys(owner).map_or(&[][..], |keys| keys.get_records());
-            records.get(usize::from(index)).map(|x| x.key).ok_or(PayloadResult::BadEncoding)
+            let record = records.get(usize::from(index)).ok_or(PayloadResult::BadEncoding)?;
+            Ok(configuration.get_encryption_key(record.key))
         };
         let (debtor_key, creditor) =
             (find_key(entry.debtor, indexes.debtor)?, entry.instruction.creditor);
@@ -186,7 +182,7 @@ impl PayloadCipher {
         if let Some(key) = self.pairwise_keys.lock().get(&[own_key, peer_key]) {
             return Some(Arc::clone(key));
         }
-        let secret = self.keys.lock().find_key(&own_key)?.clone();
+        let secret = self.keys.lock().find_decryption_key(&own_key)?.clone();
         let key = PairwiseKey::derive(&self.network_id, &secret, &peer_key);
         let key = Arc::new(key.ok()?);
         self.pairwise_keys.lock().insert([own_key, peer_key], Arc::clone(&key));

@@ -365,7 +365,7 @@ pub(crate) fn get_unix_time_ms() -> u64 {
 #[cfg(test)]
 mod tests {
     use pelham_crypto::signature::SigningKey;
-    use pelham_types::{FaultBounds, development::DevelopmentNetwork};
+    use pelham_types::{ClientKey, FaultBounds, development::DevelopmentNetwork};
 
     use super::*;
 
@@ -389,6 +389,6 @@ mod tests {
         let credentials = endpoint.get_credentials();
         let keys = credentials.cipher.get_keys();
         assert_eq!(credentials.key.get_public_key(), expected_keys[0]);
-        assert_eq!(Vec::from_iter(keys.iter().map(SigningKey::get_public_key)), expected_keys);
+        assert_eq!(Vec::from_iter(keys.iter().map(ClientKey::get_public_key)), expected_keys);
     }
 }

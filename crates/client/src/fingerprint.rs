@@ -20,7 +20,7 @@ pub(crate) enum Content {
 }
 
 impl FingerprintKeys {
-    /// Derives a MAC key from each of `keys`. The first one makes new fingerprints.
+    /// Derives a MAC key from each of the decryption `keys`. The first one makes new fingerprints.
     ///
     /// # Panics
     /// If `keys` is empty.
@@ -32,7 +32,7 @@ impl FingerprintKeys {
             (key_index, hash_value("pelham/fingerprint-key", &(network_id, key.to_bytes())))
         };
         let mac_keys = Vec::from_iter(keys.into_iter().map(derive_key));
-        assert!(!mac_keys.is_empty(), "keys must include the signing key");
+        assert!(!mac_keys.is_empty(), "keys must include the current one");
         Self(mac_keys)
     }
 

@@ -2,7 +2,8 @@
 //!
 //! A [`Client`] trusts nothing but certificates: every [`CertifiedEntry`] that it returns has been
 //! verified against the genesis. It bundles transfers, chooses gateways, and resubmits through
-//! others when one fails. It needs a tokio runtime and performs no file I/O.
+//! others when one fails. It needs a tokio runtime and performs no file I/O, except through
+//! the PKCS#11 token that may hold its signing key.
 //!
 //! ```no_run
 //! # use std::sync::Arc;

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use pelham_crypto::signature::SigningKey;
 use pelham_types::{AccountId, ClientKeys, Network};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,16 @@ pub struct ClientCredentials {
     pub key: ClientKeys,
 }
 
+impl ClientCredentials {
+    /// Returns the current signing secret of a development network's client.
+    ///
+    /// # Panics
+    /// If it is in a token.
+    pub fn get_signing_key(&self) -> &SigningKey {
+        self.key.get_current().get_signing_key().expect("a development key is in its file")
+    }
+}
+
 impl ClientConfig {
     /// Builds a configuration. Relative paths are relative to the file that it is saved to.
     pub fn new(genesis_file: impl Into<PathBuf>, key_file: impl Into<PathBuf>) -> Self {
@@ -75,6 +86,12 @@ impl ClientConfig {
     /// Reads the file at `path` and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = file::load_toml(path, "client configuration")?;
+        if config.key_file.to_string_lossy().starts_with("pkcs11:") {
+            let reason = "key_file must be a file, which also holds the decryption key; to sign in a \
+                          token, run `pelham key rotate --signing-key pkcs11:...`";
+            let kind = "client configuration";
+            return Err(ConfigError::Malformed { path: path.into(), kind, reason: reason.into() });
+        }
         file::resolve_paths(path, [&mut config.genesis_file, &mut config.key_file]);
         Ok(config)
     }

@@ -8,11 +8,8 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use pelham_crypto::{
-    hash_value,
-    signature::{Signature, SigningKey},
-    threshold::SecretShare,
-};
+use pelham_crypto::{hash_value, signature::Signature, threshold::SecretShare};
+use pelham_signer::Signer;
 use pelham_types::{
     Activation, CommitteeProof, Digest, Epoch, MemberSet, Network, RuleActivation, RuleVersion,
     ValidatorIndex, ValidatorInfo, ValidatorSet, frame::Relayed,
@@ -36,7 +33,7 @@ pub struct CommitteeClient {
     /// The network, in any epoch.
     pub network: Arc<Network>,
     /// The key of an operator or a validator.
-    pub key: SigningKey,
+    pub key: Signer,
     /// The network connections and the clock.
     pub transport: Arc<dyn Transport>,
     /// Differs in each session, so that a relay cannot replay the responses of another.
@@ -55,9 +52,9 @@ struct SessionSender<'a> {
 
 impl CommitteeClient {
     /// Returns a client that authenticates over TLS with `key`.
-    pub fn new(network: Arc<Network>, key: &SigningKey) -> Self {
+    pub fn new(network: Arc<Network>, key: Signer) -> Self {
         let transport = Arc::new(TlsTransport::new(&network));
-        Self { network, key: key.clone(), transport, nonce: rand::random() }
+        Self { network, key, transport, nonce: rand::random() }
     }
 
     /// Coordinates the resharing to the plan in the verified `proof`, or returns `None` if it has
@@ -199,7 +196,7 @@ impl SessionSender<'_> {
         let request_id: Digest = hash_value("pelham/resharing/request", &(nonce, recipient, step));
         let context =
             EnvelopeContext { network_id: network.id, request_id, recipient: Some(recipient) };
-        let envelope = context.seal_envelope(key, step);
+        let envelope = context.seal_with_signer(key, step).await?;
         let request =
             Request::Relay(Relayed { recipient, request_id, is_response: false, envelope });
         let response = self.client.wait_for_response(

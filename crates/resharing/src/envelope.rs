@@ -7,6 +7,7 @@ use pelham_crypto::{
     hash_value,
     signature::{PublicKey, Signature, SigningKey, VerifyingKey},
 };
+use pelham_signer::Signer;
 use pelham_types::{CommitteeProof, Digest, Epoch, MemberSet, ValidatorIndex, wire};
 
 use crate::Step;
@@ -82,6 +83,17 @@ impl EnvelopeContext {
         let content = wire::to_bytes(value);
         let signature = key.sign(&self.hash_content(&content));
         wire::to_bytes(&Envelope { signer: key.get_public_key(), signature, content })
+    }
+
+    /// Like [`Self::seal_envelope`]. Returns `None` if the token of `signer` fails.
+    pub async fn seal_with_signer(
+        &self,
+        signer: &Signer,
+        value: &impl BorshSerialize,
+    ) -> Option<Vec<u8>> {
+        let content = wire::to_bytes(value);
+        let signature = signer.sign_digest(&self.hash_content(&content)).await.ok()?;
+        Some(wire::to_bytes(&Envelope { signer: signer.get_public_key(), signature, content }))
     }
 
     /// Returns the signer and the value in `bytes`, if `is_expected` accepts that key.

@@ -38,6 +38,7 @@ pub use membership::{
 };
 pub use message::{Dealing, KeyOffer, Reply, Request, Response, Step, Subshare};
 pub use participant::{Participant, Refusal};
+pub use pelham_signer::Signer;
 pub use request_queue::RequestQueue;
 pub use session::{Purpose, Session};
 pub use stored_keys::{IdentityKeys, StoredKeys};

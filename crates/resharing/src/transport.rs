@@ -8,11 +8,9 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use pelham_crypto::signature::{PublicKey, SigningKey};
-use pelham_tls::{
-    Identity,
-    stream::{Connection, Protocol, connect_with_protocol},
-};
+use pelham_crypto::signature::PublicKey;
+use pelham_signer::Signer;
+use pelham_tls::stream::{Connection, Protocol, connect_with_protocol};
 use pelham_types::{Digest, Network, wire};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
@@ -29,7 +27,7 @@ pub trait Transport: Send + Sync {
     /// Makes one attempt, which need not end. Returns the listener's key and its unverified response.
     fn send_request<'a>(
         &'a self,
-        own_key: &'a SigningKey,
+        own_key: &'a Signer,
         address: &'a str,
         request: &'a Request,
     ) -> BoxFuture<'a, Option<(PublicKey, Response)>>;
@@ -66,8 +64,8 @@ impl TlsTransport {
         *self.source_ip.lock() = source_ip;
     }
 
-    async fn open_connection(&self, own_key: &SigningKey, address: &str) -> Option<Connection> {
-        let identity = Identity::new(&own_key.to_bytes(), self.network_id.0);
+    async fn open_connection(&self, own_key: &Signer, address: &str) -> Option<Connection> {
+        let identity = own_key.build_identity(&self.network_id);
         let source_ip = *self.source_ip.lock();
         let (mut starts, mut attempts) = (interval(self.connect_interval), FuturesUnordered::new());
         starts.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -91,7 +89,7 @@ impl TlsTransport {
 impl Transport for TlsTransport {
     fn send_request<'a>(
         &'a self,
-        own_key: &'a SigningKey,
+        own_key: &'a Signer,
         address: &'a str,
         request: &'a Request,
     ) -> BoxFuture<'a, Option<(PublicKey, Response)>> {

@@ -5,49 +5,84 @@ use std::iter;
 use pelham_crypto::signature::{PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 
-/// The key that signs, and all earlier ones, which still decrypt the payloads of their time.
+use crate::ClientKey;
+
+/// The key that signs, all earlier ones, which still decrypt the payloads of their time, and those
+/// that await their registration.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Encoding", into = "Encoding")]
 pub struct ClientKeys {
-    current: SigningKey,
-    retired: Vec<SigningKey>,
+    current: ClientKey,
+    retired: Vec<ClientKey>,
+    pending: Vec<ClientKey>,
 }
 
-/// Without retired keys, the encoding is that of a [`SigningKey`].
+/// Without other keys, the encoding is that of a [`ClientKey`].
 #[derive(Serialize, Deserialize)]
 #[serde(untagged, deny_unknown_fields)]
 enum Encoding {
-    Single(SigningKey),
-    Rotated { current: SigningKey, retired: Vec<SigningKey> },
+    Single(ClientKey),
+    Rotated {
+        current: ClientKey,
+        retired: Vec<ClientKey>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pending: Vec<ClientKey>,
+    },
 }
 
 impl ClientKeys {
     /// Returns the TLS identity, which also signs bundles.
-    pub fn get_current(&self) -> &SigningKey {
+    pub fn get_current(&self) -> &ClientKey {
         &self.current
     }
 
-    /// Iterates over the current key and then the retired ones.
-    pub fn iter(&self) -> impl Iterator<Item = &SigningKey> {
-        iter::once(&self.current).chain(&self.retired)
+    /// Returns the keys of [`Self::add_pending`], oldest first. The ledger may list one by now.
+    pub fn get_pending(&self) -> &[ClientKey] {
+        &self.pending
     }
 
-    /// Returns the current or retired secret of `public_key`.
-    pub fn find_key(&self, public_key: &PublicKey) -> Option<&SigningKey> {
+    /// Iterates over the current key, the retired ones and then the pending ones.
+    pub fn iter(&self) -> impl Iterator<Item = &ClientKey> {
+        iter::once(&self.current).chain(&self.retired).chain(&self.pending)
+    }
+
+    /// Returns the key whose signatures `public_key` verifies.
+    pub fn find_key(&self, public_key: &PublicKey) -> Option<&ClientKey> {
         self.iter().find(|key| key.get_public_key() == *public_key)
     }
 
-    /// Makes `new_key`, which may be a retired one, the current key, and keeps all others.
-    pub fn rotate(&mut self, new_key: SigningKey) {
-        let public_key = new_key.get_public_key();
-        self.retired.push(std::mem::replace(&mut self.current, new_key));
+    /// Returns the secret of `encryption_key`. That is a signing key if it was registered alone.
+    pub fn find_decryption_key(&self, encryption_key: &PublicKey) -> Option<&SigningKey> {
+        self.iter()
+            .flat_map(|key| iter::once(key.get_decryption_key()).chain(key.get_signing_key()))
+            .find(|secret| secret.get_public_key() == *encryption_key)
+    }
+
+    /// Adds `key` without making it the current one, unless its signing key is known.
+    pub fn add_pending(&mut self, key: ClientKey) {
+        if self.find_key(&key.get_public_key()).is_none() {
+            self.pending.push(key);
+        }
+    }
+
+    /// Makes `new_key`, which may be a known one, the current key, and keeps all others.
+    pub fn rotate(&mut self, new_key: impl Into<ClientKey>) {
+        self.retired.push(std::mem::replace(&mut self.current, new_key.into()));
+        let public_key = self.current.get_public_key();
         self.retired.retain(|key| key.get_public_key() != public_key);
+        self.pending.retain(|key| key.get_public_key() != public_key);
     }
 }
 
 impl From<SigningKey> for ClientKeys {
     fn from(current: SigningKey) -> Self {
-        Self { current, retired: Vec::new() }
+        ClientKey::from(current).into()
+    }
+}
+
+impl From<ClientKey> for ClientKeys {
+    fn from(current: ClientKey) -> Self {
+        Self { current, retired: Vec::new(), pending: Vec::new() }
     }
 }
 
@@ -55,13 +90,16 @@ impl From<Encoding> for ClientKeys {
     fn from(encoding: Encoding) -> Self {
         match encoding {
             Encoding::Single(current) => current.into(),
-            Encoding::Rotated { current, retired } => Self { current, retired },
+            Encoding::Rotated { current, retired, pending } => Self { current, retired, pending },
         }
     }
 }
 
 impl From<ClientKeys> for Encoding {
-    fn from(ClientKeys { current, retired }: ClientKeys) -> Self {
-        if retired.is_empty() { Self::Single(current) } else { Self::Rotated { current, retired } }
+    fn from(ClientKeys { current, retired, pending }: ClientKeys) -> Self {
+        match retired.is_empty() && pending.is_empty() {
+            true => Self::Single(current),
+            false => Self::Rotated { current, retired, pending },
+        }
     }
 }

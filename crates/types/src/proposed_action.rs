@@ -2,7 +2,10 @@
 
 use std::num::NonZeroU64;
 
-use pelham_crypto::{Digest, signature::SigningKey};
+use pelham_crypto::{
+    Digest,
+    signature::{PublicKey, SigningKey},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -91,8 +94,13 @@ impl ProposedAction {
     pub fn add_approval(&mut self, network_id: &Digest, signing_key: &SigningKey) {
         let key = signing_key.get_public_key();
         let signature = signing_key.sign(&self.compute_digest(network_id));
-        self.approvals.retain(|approval| approval.key != key);
-        self.approvals.push(Approval { key, signature });
+        self.insert_approval(Approval { key, signature });
+    }
+
+    /// Adds `approval`, in place of any other of its key.
+    pub fn insert_approval(&mut self, approval: Approval) {
+        self.approvals.retain(|other| other.key != approval.key);
+        self.approvals.push(approval);
     }
 
     /// Keeps one valid approval of each current operator key, and drops all others.
@@ -114,15 +122,18 @@ impl ProposedAction {
         debtor: AccountId,
         key: &SigningKey,
     ) -> (Bundle, Vec<u8>) {
-        self.sign_submission(network, debtor, key, 0, None)
+        let (bundle, payloads) =
+            self.build_unsigned_bundle(network, debtor, key.get_public_key(), 0, None);
+        (Bundle { signature: key.sign(&bundle.compute_digest(&network.id)), ..bundle }, payloads)
     }
 
-    /// Like [`Self::sign_bundle`], with a submission time and an [`Instruction::nonce`].
-    pub fn sign_submission(
+    /// Like [`Self::sign_bundle`], with a submission time and an [`Instruction::nonce`]. The holder
+    /// of `key` has yet to set the signature.
+    pub fn build_unsigned_bundle(
         &self,
         network: &Network,
         debtor: AccountId,
-        key: &SigningKey,
+        key: PublicKey,
         submitted_at_ms: u64,
         nonce: Option<NonZeroU64>,
     ) -> (Bundle, Vec<u8>) {
@@ -132,13 +143,18 @@ impl ProposedAction {
         };
         let payloads = self.build_payload();
         let instructions = vec![Instruction { nonce, ..self.to_instruction() }];
-        let mut bundle =
-            Bundle::sign(network, debtor, key, self.expires_at_ms, instructions, &payloads);
+        let (times_ms, envelopes) = ((submitted_at_ms, self.expires_at_ms), (Vec::new(), None));
+        let mut bundle = Bundle::build_unsigned(
+            network,
+            debtor,
+            key,
+            times_ms,
+            instructions,
+            envelopes,
+            &payloads,
+        );
         let approvals = self.approvals.clone();
-        bundle.submitted_at_ms = Some(submitted_at_ms);
-        bundle.authority =
-            Some(Box::new(Authority { key: key.get_public_key(), approvals, operation }));
-        bundle.signature = key.sign(&bundle.compute_digest(&network.id));
+        bundle.authority = Some(Box::new(Authority { key, approvals, operation }));
         (bundle, payloads)
     }
 }

@@ -69,7 +69,10 @@ fn plan_refuses_cards_that_an_older_program_accepted() {
     for (change_profile, expected) in cases {
         let mut profile = build_profile();
         change_profile(&mut profile);
-        PrivateDirectory::open(&fixture.get_path(0)).unwrap().create_member_card(profile).unwrap();
+        PrivateDirectory::open(&fixture.get_path(0))
+            .unwrap()
+            .create_member_card(profile, &Default::default())
+            .unwrap();
         assert_error(fixture.create_plan(""), expected);
     }
     assert_error(fixture.generate_keys(0, "--bic examdeff"), "upper-case");

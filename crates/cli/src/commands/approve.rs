@@ -58,7 +58,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             let answer = io::stdin().lines().next().transpose()?;
             ensure!(answer.is_some_and(|line| line.trim() == "approve"), "nothing was signed");
         }
-        file.add_approval(&load_secret(&config.key_file)?)?;
+        file.add_approval(&load_secret(&config.key_file)?).await?;
         file.save(&arguments.file)?;
     }
     if arguments.show || arguments.offline || !file.has_all_approvals() {

@@ -72,13 +72,9 @@ impl fmt::Display for Report<'_> {
             );
             details
                 .extend((!account.id_elements.is_empty()).then(|| account.id_elements.to_string()));
-            details.push(
-                account
-                    .keys
-                    .iter_current()
-                    .next()
-                    .map_or("no key".into(), |key| format!("key {key}")),
-            );
+            details.push(account.keys.iter_current().next().map_or("no key".into(), |key| {
+                format!("key {}", configuration.get_public_pair(key))
+            }));
             writeln!(
                 formatter,
                 "  {}: {}",

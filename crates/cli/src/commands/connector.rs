@@ -1,6 +1,6 @@
 //! `pelham connector`: the HTTP API that a bank runs for its own systems.
 
-use std::{fmt, net::SocketAddr, path::PathBuf};
+use std::{fmt, net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
 use pelham_client::{Client, ReadError};
@@ -21,6 +21,8 @@ use crate::{
 
 /// One block can end the requests of all connections at once.
 const MAX_QUEUED_LOG_LINES: usize = 65_536;
+
+const TOKEN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -106,6 +108,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let stop = async {
         tokio::select! {
             () = wait_for_termination() => {}
+            () = probe_failed_token(&session.client) => {}
             () = wait_for_revocation(&session.client) => is_refused = true,
         }
     };
@@ -133,6 +136,22 @@ async fn warn_of_missing_elements(settler: Settler) {
             "no id element is registered for {type_name}, so each such message gets CH21; run \
              `pelham register UETR|TxId|EndToEndId --message-type {type_name}`"
         );
+    }
+}
+
+/// Detects the recovery of a token, because an unready connector gets no payment to sign. Never returns.
+async fn probe_failed_token(client: &Client) {
+    let mut logged_failure = None;
+    loop {
+        let signer = client.get_signer();
+        if signer.get_last_failure().is_some() {
+            signer.check_availability().await.ok();
+        } else if let Some(failure) = client.find_key_failure()
+            && logged_failure.replace(failure.clone()).as_ref() != Some(&failure)
+        {
+            tracing::warn!("{failure}");
+        }
+        tokio::time::sleep(TOKEN_PROBE_INTERVAL).await;
     }
 }
 

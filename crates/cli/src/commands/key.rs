@@ -3,9 +3,11 @@
 use std::{fmt, fs::File, path::PathBuf};
 
 use anyhow::Context;
+use pelham_ceremony::KeyArguments;
 use pelham_config::{ClientConfig, load_secret, save_secret};
-use pelham_crypto::signature::{PublicKey, SigningKey};
-use pelham_types::{ClientKeys, OPERATOR, Operation};
+use pelham_crypto::signature::PublicKey;
+use pelham_signer::{KeyLocation, Signer, TokenError};
+use pelham_types::{ClientKey, ClientKeys, OPERATOR, Operation};
 use serde::Serialize;
 
 use crate::{
@@ -17,9 +19,19 @@ use crate::{
 #[derive(clap::Subcommand)]
 pub enum Action {
     /// Replace the key on the ledger and in the key file, and wait until the old one is refused.
-    Rotate(OperatorArguments),
+    Rotate {
+        #[command(flatten)]
+        operator: OperatorArguments,
+        #[command(flatten)]
+        key: KeyArguments,
+    },
     /// Add a new key to the key file, and print it for `pelham member replace-key`.
-    Generate(ClientArguments),
+    Generate {
+        #[command(flatten)]
+        client: ClientArguments,
+        #[command(flatten)]
+        key: KeyArguments,
+    },
 }
 
 /// A key file, locked against other `pelham key` commands, which could overwrite a new secret.
@@ -30,39 +42,41 @@ struct KeyFile {
 
 #[derive(Serialize)]
 struct GeneratedKey {
-    key: PublicKey,
+    /// The value for `--key`.
+    key: String,
 }
 
 pub async fn run(action: Action) -> anyhow::Result<Exit> {
     match action {
-        Action::Rotate(arguments) => rotate_key(&arguments).await,
-        Action::Generate(arguments) => {
-            let key = KeyFile::lock(&arguments)?.add_new_key()?.get_public_key();
-            arguments.output.print_value(&GeneratedKey { key }).map(|()| Exit::Success)
+        Action::Rotate { operator, key } => rotate_key(&operator, &key).await,
+        Action::Generate { client, key } => {
+            let key =
+                KeyFile::lock(&client)?.add_new_key(&key, None)?.get_public_pair().to_string();
+            client.output.print_value(&GeneratedKey { key }).map(|()| Exit::Success)
         }
     }
 }
 
-async fn rotate_key(arguments: &OperatorArguments) -> anyhow::Result<Exit> {
+async fn rotate_key(arguments: &OperatorArguments, key: &KeyArguments) -> anyhow::Result<Exit> {
     let file = KeyFile::lock(&arguments.client)?;
     let session = arguments.client.open_session().await?;
     arguments.check_options(&session)?;
     if let Some(entry) = arguments.find_earlier_entry(&session).await? {
         let (instruction, keys) = (&entry.get_entry().instruction, &session.keys);
-        let pairs =
-            keys.iter().flat_map(|new| keys.iter().map(move |old| (old.get_public_key(), new)));
-        let mut rotations =
-            pairs.map(|(old_key, new_key)| build_rotation(&session, old_key, new_key));
-        return match rotations.find(|it| it.matches_instruction(instruction)) {
-            Some(rotation) => arguments.run_operation(&session, rotation).await,
-            None => {
-                arguments.report_earlier_entry(&session, &entry, "rotate the key".into(), false)
+        let pairs = keys.iter().flat_map(|new| keys.iter().map(move |old| (old, new)));
+        for (old_key, new_key) in pairs {
+            // A retired key may have been deleted from its token.
+            let rotation = build_rotation(&session, old_key.get_public_key(), new_key).await.ok();
+            if let Some(rotation) = rotation.filter(|it| it.matches_instruction(instruction)) {
+                return arguments.run_operation(&session, rotation).await;
             }
-        };
+        }
+        return arguments.report_earlier_entry(&session, &entry, "rotate the key".into(), false);
     }
     // The secret is durable before the ledger can depend on it.
-    let new_key = file.add_new_key()?;
-    let operation = build_rotation(&session, session.client.get_public_key(), &new_key);
+    let old_key = session.client.get_public_key();
+    let new_key = file.add_new_key(key, Some(old_key))?;
+    let operation = build_rotation(&session, old_key, &new_key).await?;
     let exit = arguments.run_operation(&session, operation).await?;
     if exit == Exit::Success && arguments.proposal.file.is_none() {
         let mut keys = session.keys.clone();
@@ -72,15 +86,25 @@ async fn rotate_key(arguments: &OperatorArguments) -> anyhow::Result<Exit> {
     Ok(exit)
 }
 
-fn build_rotation(session: &Session, old_key: PublicKey, new_key: &SigningKey) -> Operation {
-    match session.member {
-        OPERATOR => Operation::ChangeOperators {
-            added: vec![new_key.get_public_key()],
-            revoked: vec![old_key],
-            threshold: None,
-        },
-        member => Operation::build_rotation(&session.network.id, member, new_key),
-    }
+async fn build_rotation(
+    session: &Session,
+    old_key: PublicKey,
+    new_key: &ClientKey,
+) -> Result<Operation, TokenError> {
+    let key = new_key.get_public_key();
+    let operation = match session.member {
+        OPERATOR => {
+            Operation::ChangeOperators { added: vec![key], revoked: vec![old_key], threshold: None }
+        }
+        member => {
+            let digest = Operation::hash_possession(&session.network.id, member);
+            Operation::RotateKey {
+                key,
+                possession: Signer::new(new_key).sign_digest(&digest).await?,
+            }
+        }
+    };
+    Ok(operation.with_encryption_keys([new_key.get_public_pair()]))
 }
 
 impl KeyFile {
@@ -95,15 +119,30 @@ impl KeyFile {
     }
 
     /// Adds a key that clients use once the ledger lists it. Creates the file if it is lost.
-    fn add_new_key(&self) -> anyhow::Result<SigningKey> {
-        let new_key = SigningKey::generate(&mut rand::rng());
-        let mut keys: ClientKeys = match self.path.try_exists()? {
-            true => load_secret(&self.path)?,
-            false => new_key.clone().into(),
+    ///
+    /// By default it is generated where `used_key` is, or else the file's newest key, so that no
+    /// command moves a key out of its token unasked.
+    fn add_new_key(
+        &self,
+        arguments: &KeyArguments,
+        used_key: Option<PublicKey>,
+    ) -> anyhow::Result<ClientKey> {
+        let keys: Option<ClientKeys> =
+            self.path.try_exists()?.then(|| load_secret(&self.path)).transpose()?;
+        let predecessor = keys.as_ref().map(|keys| {
+            let used_key = used_key.and_then(|key| keys.find_key(&key));
+            used_key.or(keys.get_pending().last()).unwrap_or(keys.get_current())
+        });
+        let location = match (&arguments.signing_key, predecessor) {
+            (Some(location), _) => location.clone(),
+            (None, Some(key)) => KeyLocation::from_predecessor(key)?,
+            (None, None) => KeyLocation::File,
         };
-        let current_key = keys.get_current().clone();
-        keys.rotate(new_key.clone());
-        keys.rotate(current_key);
+        let new_key = tokio::task::block_in_place(|| location.generate_key())?;
+        let mut keys = keys.unwrap_or_else(|| new_key.clone().into());
+        // A repeated command finds the same key in the token, and keeps its decryption key.
+        let new_key = keys.find_key(&new_key.get_public_key()).cloned().unwrap_or(new_key);
+        keys.add_pending(new_key.clone());
         save_secret(&self.path, &keys)?;
         Ok(new_key)
     }

@@ -3,9 +3,8 @@
 use std::{num::NonZeroU32, path::PathBuf};
 
 use anyhow::Context;
-use pelham_ceremony::{AccountCard, Report};
-use pelham_crypto::signature::PublicKey;
-use pelham_types::{AccountId, AccountStatus, IdElement, MemberIdentity, Operation};
+use pelham_ceremony::{AccountCard, KeyArguments, Report};
+use pelham_types::{AccountId, AccountStatus, IdElement, MemberIdentity, Operation, PublicKeyPair};
 
 use crate::{exit::Exit, output::Output, proposal::OperatorArguments};
 
@@ -19,6 +18,8 @@ pub enum Action {
         directory: PathBuf,
         #[command(flatten)]
         names: NameArguments,
+        #[command(flatten)]
+        key: KeyArguments,
         #[command(flatten)]
         output: Output,
     },
@@ -74,8 +75,8 @@ pub enum Action {
         #[command(flatten)]
         target: Target,
         /// The output of the member's `pelham key generate`.
-        #[arg(long, value_name = "HEX")]
-        key: PublicKey,
+        #[arg(long, value_name = "KEY")]
+        key: PublicKeyPair,
     },
 }
 
@@ -104,20 +105,27 @@ pub struct NameArguments {
 
 pub async fn run(action: Action) -> anyhow::Result<Exit> {
     match action {
-        Action::Keygen { directory, names: NameArguments { name, bic, clearing_id }, output } => {
+        Action::Keygen {
+            directory,
+            names: NameArguments { name, bic, clearing_id },
+            key,
+            output,
+        } => {
             let identity = MemberIdentity { name: name.unwrap_or_default(), bic, clearing_id };
-            let card_file = AccountCard::create(&directory, identity)?;
+            let card_file = AccountCard::create(&directory, identity, &key)?;
             output.print_value(&Report::CardCreated { card_file }).map(|()| Exit::Success)
         }
         Action::Add { member, id_element, operator } => {
-            let AccountCard { identity, client_key: key } = AccountCard::load(&member).context(
-                "--member must be the card that the bank's `pelham member keygen` wrote",
-            )?;
+            let AccountCard { identity, client_key: key, encryption_key } = AccountCard::load(
+                &member,
+            )
+            .context("--member must be the card that the bank's `pelham member keygen` wrote")?;
             let session = operator.client.open_operator_session().await?;
             let operation = match id_element {
                 Some(id_element) => Operation::AddRegisteredMember { identity, key, id_element },
                 None => Operation::AddMember { identity, key },
             };
+            let operation = operation.with_encryption_keys([PublicKeyPair { key, encryption_key }]);
             operator.run_operation(&session, operation).await
         }
         Action::Remove(target) => target.set_status(AccountStatus::Removed).await,
@@ -148,7 +156,11 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
             target.change_account(|member| Operation::ReplaceKey { member, key: None }).await
         }
         Action::ReplaceKey { target, key } => {
-            target.change_account(|member| Operation::ReplaceKey { member, key: Some(key) }).await
+            target
+                .change_account(|member| {
+                    Operation::ReplaceKey { member, key: Some(key.key) }.with_encryption_keys([key])
+                })
+                .await
         }
     }
 }

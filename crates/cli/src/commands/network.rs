@@ -4,8 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use pelham_ceremony::{check_spare_operator, load_operator_key};
-use pelham_crypto::signature::PublicKey;
-use pelham_types::{Currency, CurrencyCode, Operation, Timing};
+use pelham_types::{Currency, CurrencyCode, Operation, PublicKeyPair, Timing};
 
 use crate::{
     exit::Exit,
@@ -33,7 +32,7 @@ pub enum OperatorAction {
         add: Vec<PathBuf>,
         /// A key from `pelham configuration`. Repeat for each key.
         #[arg(long, value_name = "HEX", group = "changes")]
-        revoke: Vec<PublicKey>,
+        revoke: Vec<PublicKeyPair>,
         /// The number of keys that must approve funding or a change.
         #[arg(long, value_name = "COUNT", group = "changes")]
         threshold: Option<u8>,
@@ -92,9 +91,10 @@ pub async fn add_currency(
 }
 
 pub async fn change_operators(action: OperatorAction) -> anyhow::Result<Exit> {
-    let OperatorAction::Change { add, revoke: revoked, threshold, allow_no_spare_key, operator } =
-        action;
-    let added: Vec<_> = add.iter().map(|path| load_operator_key(path)).collect::<Result<_, _>>()?;
+    let OperatorAction::Change { add, revoke, threshold, allow_no_spare_key, operator } = action;
+    let pairs: Vec<_> = add.iter().map(|path| load_operator_key(path)).collect::<Result<_, _>>()?;
+    let [added, revoked] =
+        [&pairs, &revoke].map(|it| Vec::from_iter(it.iter().map(|pair| pair.key)));
     let session = operator.client.open_operator_session().await?;
     let configuration = session.get_configuration();
     let current = compute_operator_rule(configuration, &[], &[], None);
@@ -104,9 +104,11 @@ pub async fn change_operators(action: OperatorAction) -> anyhow::Result<Exit> {
         check_spare_operator(next.0, next.1)?;
     }
     let unchecked =
-        Operation::ChangeOperators { added: added.clone(), revoked: revoked.clone(), threshold };
+        Operation::ChangeOperators { added: added.clone(), revoked: revoked.clone(), threshold }
+            .with_encryption_keys(pairs.clone());
     let is_unchecked = allow_no_spare_key || operator.has_submitted(&session, &unchecked).await?;
-    let checked = Operation::ChangeOperatorsWithSpareKey { added, revoked, threshold };
+    let checked = Operation::ChangeOperatorsWithSpareKey { added, revoked, threshold }
+        .with_encryption_keys(pairs);
     operator.run_operation(&session, if is_unchecked { unchecked } else { checked }).await
 }
 

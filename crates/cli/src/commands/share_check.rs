@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, anyhow};
 use pelham_client::ReadOptions;
 use pelham_resharing::CommitteeClient;
+use pelham_signer::Signer;
 use pelham_types::{Activation, BlockId, CommitteeProof, Digest, Height, MemberSet};
 
 use crate::{
@@ -40,7 +41,7 @@ pub fn create_committee_client(session: &Session) -> anyhow::Result<CommitteeCli
     let operator_keys = &session.get_configuration().operator_keys;
     let key = (session.keys.iter().find(|key| operator_keys.is_current(&key.get_public_key())))
         .context("--config names no current operator key")?;
-    Ok(CommitteeClient::new(session.network.clone(), key))
+    Ok(CommitteeClient::new(session.network.clone(), Signer::new(key)))
 }
 
 impl ShareArguments {

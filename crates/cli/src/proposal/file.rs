@@ -6,9 +6,10 @@ use anyhow::{Context, ensure};
 use pelham_client::ReadOptions;
 use pelham_config::{PUBLIC_MODE, write_atomically};
 use pelham_crypto::signature::PublicKey;
+use pelham_signer::Signer;
 use pelham_types::{
-    AccountId, Action, BlockId, CertifiedConfiguration, ClientKeys, Configuration, Digest,
-    KeyRecord, Network, OPERATOR, Operation, Outcome, ProposedAction, TransferId, wire,
+    AccountId, Action, Approval, BlockId, CertifiedConfiguration, ClientKeys, Configuration,
+    Digest, KeyRecord, Network, OPERATOR, Operation, Outcome, ProposedAction, TransferId, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -107,11 +108,13 @@ impl ProposalFile {
     }
 
     /// Signs with the one of `keys` that is a current operator key.
-    pub fn add_approval(&mut self, keys: &ClientKeys) -> anyhow::Result<()> {
+    pub async fn add_approval(&mut self, keys: &ClientKeys) -> anyhow::Result<()> {
         let operator_keys = &self.certified.configuration.operator_keys;
         let key = (keys.iter().find(|key| operator_keys.is_current(&key.get_public_key())))
             .context("--config names no key that was an operator's when the proposal was made")?;
-        self.proposed.add_approval(&self.network_id, key);
+        let digest = self.proposed.compute_digest(&self.network_id);
+        let signature = Signer::new(key).sign_digest(&digest).await?;
+        self.proposed.insert_approval(Approval { key: key.get_public_key(), signature });
         Ok(())
     }
 
@@ -150,8 +153,8 @@ impl ProposalFile {
     /// Fails if the action leaves no spare operator key under the ledger's `configuration`, although
     /// the file's older one, from which the approvers' display comes, does not show that.
     pub fn check_spare_key(&self, configuration: &Configuration) -> anyhow::Result<()> {
-        let Action::Change(Operation::ChangeOperators { added, revoked, threshold }) =
-            &self.proposed.action
+        let Some(Operation::ChangeOperators { added, revoked, threshold }) =
+            self.get_base_operation()
         else {
             return Ok(());
         };
@@ -170,7 +173,7 @@ impl ProposalFile {
 
     /// Fails if, under `configuration`, the action reopens an account that its display did not name.
     pub fn check_reopened_account(&self, configuration: &Configuration) -> anyhow::Result<()> {
-        let Action::Change(Operation::AddMember { identity, .. }) = &self.proposed.action else {
+        let Some(Operation::AddMember { identity, .. }) = self.get_base_operation() else {
             return Ok(());
         };
         let displayed = self.certified.configuration.find_reopened_account(identity);
@@ -227,6 +230,11 @@ impl ProposalFile {
         Ok(())
     }
 
+    fn get_base_operation(&self) -> Option<&Operation> {
+        let Action::Change(operation) = &self.proposed.action else { return None };
+        Some(operation.get_base())
+    }
+
     pub fn has_all_approvals(&self) -> bool {
         self.proposed.approvals.len() >= self.certified.configuration.operator_threshold.into()
     }
@@ -260,7 +268,8 @@ async fn has_replacement_entry(
     member: AccountId,
     record: &KeyRecord,
 ) -> anyhow::Result<bool> {
-    let operation = Operation::ReplaceKey { member, key: Some(record.key) };
+    let operation = Operation::ReplaceKey { member, key: Some(record.key) }
+        .with_encryption_keys([session.get_configuration().get_public_pair(record.key)]);
     let block = session.client.get_block(record.added_height, ReadOptions::default()).await;
     Ok(block.map_err(convert_read_error)?.entries.iter().map(|it| it.get_entry()).any(|entry| {
         (entry.debtor, entry.outcome) == (OPERATOR, Outcome::Applied)

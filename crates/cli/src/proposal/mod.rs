@@ -262,7 +262,7 @@ impl ProposalArguments {
         check_action(session, &proposed).await?;
         let mut file = ProposalFile::new(&session.network, proposed, certified);
         file.check_expiry()?;
-        file.add_approval(&session.keys)?;
+        file.add_approval(&session.keys).await?;
         file.save(path)?;
         session.output.print_value(&file.build_report()?)?;
         Ok(true)
@@ -377,7 +377,7 @@ fn accept_encrypted_reference(proposed: &ProposedAction, result: TransferResult)
 /// Returns whether `operation` can end the use of a key to which clients encrypt payloads.
 fn retires_encryption_key(operation: &Operation) -> bool {
     matches!(
-        operation,
+        operation.get_base(),
         Operation::RotateKey { .. }
             | Operation::ReplaceKey { .. }
             | Operation::SetSupervisor { .. }

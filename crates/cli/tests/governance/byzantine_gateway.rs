@@ -57,7 +57,7 @@ fn bundles_without_authority_reach_a_block_but_change_nothing_and_use_no_id() {
     let mut test = TestCluster::start();
     let network = test.cluster.get_network().clone();
     let [revoked_key, operator_key] = [AccountId(0), OPERATOR]
-        .map(|owner| test.cluster.load_credentials(owner).unwrap().key.get_current().clone());
+        .map(|owner| test.cluster.load_credentials(owner).unwrap().get_signing_key().clone());
     let unknown_key = SigningKey::generate(&mut rand::rng());
     test.run_as(0, "key rotate").expect_exit(0);
     test.require_two_operators();

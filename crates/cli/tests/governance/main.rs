@@ -23,6 +23,7 @@ mod skipped_epoch;
 mod stale_validators;
 #[path = "../support/mod.rs"]
 mod support;
+mod token_keys;
 mod upgrade;
 
 use std::fs;

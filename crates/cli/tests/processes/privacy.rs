@@ -33,7 +33,7 @@ async fn connect_to_validator(
 ) -> (MessageReader, MessageWriter) {
     let (network, credentials) =
         (test.cluster.get_network(), test.cluster.load_credentials(member).unwrap());
-    let identity = Identity::new(&credentials.key.get_current().to_bytes(), network.id.0);
+    let identity = Identity::new(&credentials.get_signing_key().to_bytes(), network.id.0);
     let validator = &network.genesis.members[2];
     let connection =
         stream::connect(&validator.service_address, &identity, &validator.validator_key.0);
@@ -45,7 +45,7 @@ async fn settle_plaintext(test: &TestCluster, Transfer { id, payload, .. }: &Tra
     let (network, credentials) =
         (test.cluster.get_network(), test.cluster.load_credentials(DEBTOR).unwrap());
     let instructions = vec![Instruction::new(*id, CREDITOR, EUR, 1, payload)];
-    let key = credentials.key.get_current();
+    let key = credentials.get_signing_key();
     let bundle = Bundle::sign(network, DEBTOR, key, u64::MAX, instructions, payload);
     let request = ClientRequest::Submit { bundle, payloads: payload.clone() };
     let (mut reader, mut writer) = connect_to_validator(test, DEBTOR).await;

@@ -221,7 +221,7 @@ fn tampered_receipts_and_forged_bundles_fail() {
     }
 
     let [own_key, other_key] = [0, 1].map(|member| {
-        test.cluster.load_credentials(AccountId(member)).unwrap().key.get_current().clone()
+        test.cluster.load_credentials(AccountId(member)).unwrap().get_signing_key().clone()
     });
     let transfer = Transfer::new(AccountId(2), EUR, 5);
     let sign_bundle = |network: &Network, debtor, key| {

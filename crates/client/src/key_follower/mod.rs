@@ -9,9 +9,9 @@ mod committee;
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
-use pelham_crypto::signature::{PublicKey, SigningKey};
-use pelham_tls::Identity;
-use pelham_types::{AccountId, ClientKeys, Configuration, MemberSet};
+use pelham_crypto::signature::PublicKey;
+use pelham_signer::Signer;
+use pelham_types::{AccountId, ClientKey, ClientKeys, Configuration, MemberSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::committee::ProvedCommittee;
@@ -100,7 +100,7 @@ impl KeyFollower {
                 return SearchResult::Successor(keys.into());
             }
             let earlier_refusers = used_key_refusers;
-            let probe_key = |key: SigningKey| async move {
+            let probe_key = |key: ClientKey| async move {
                 let is_used = key.get_public_key() == used_key;
                 let awaited = if is_used { MemberSet::default() } else { earlier_refusers };
                 let probe = self.probe_key(&key, is_used, awaited);
@@ -147,10 +147,10 @@ impl KeyFollower {
     ///
     /// The refusals must include all of `awaited`, which have refused the key in use. Validators that
     /// lag refuse its successor, but those have executed the change.
-    async fn probe_key(&self, key: &SigningKey, is_used: bool, awaited: MemberSet) -> ProbeResult {
+    async fn probe_key(&self, key: &ClientKey, is_used: bool, awaited: MemberSet) -> ProbeResult {
         let endpoint = &*self.endpoint;
         let build_identity =
-            |key: &SigningKey| Identity::new(&key.to_bytes(), endpoint.network.id.0);
+            |key: &ClientKey| Signer::new(key).build_identity(&endpoint.network.id);
         let identity = &build_identity(key);
         let predecessor = &self.find_predecessor(key).as_ref().map(build_identity);
         let probe_validator = |validator| async move {
@@ -196,13 +196,12 @@ impl KeyFollower {
     }
 
     /// Returns the own key that `key` has replaced in the known configuration.
-    fn find_predecessor(&self, key: &SigningKey) -> Option<SigningKey> {
+    fn find_predecessor(&self, key: &ClientKey) -> Option<ClientKey> {
         let configuration = self.endpoint.get_configuration();
-        let find_record = |key: &SigningKey| Some(configuration.find_key(&key.get_public_key())?.1);
+        let find_record = |key: &ClientKey| Some(configuration.find_key(&key.get_public_key())?.1);
         let height = find_record(key)?.added_height;
-        let is_replaced = |key: &&SigningKey| {
-            find_record(key).is_some_and(|it| it.revoked_height == Some(height))
-        };
+        let is_replaced =
+            |key: &&ClientKey| find_record(key).is_some_and(|it| it.revoked_height == Some(height));
         self.get_keys().iter().find(is_replaced).cloned()
     }
 
@@ -222,7 +221,7 @@ impl KeyFollower {
 }
 
 /// Returns the keys that are not known to be revoked: the one in use, then the newest first.
-fn list_candidates(configuration: &Configuration, keys: &ClientKeys) -> Vec<SigningKey> {
+fn list_candidates(configuration: &Configuration, keys: &ClientKeys) -> Vec<ClientKey> {
     let mut candidates = Vec::from_iter(keys.iter().cloned());
     candidates[1..].reverse();
     candidates.retain(|key| !is_revoked(configuration, &key.get_public_key()));

@@ -2,10 +2,7 @@
 
 use std::{slice, time::Duration};
 
-use pelham_crypto::{
-    envelope::{OpenedPayload, PayloadOpening},
-    signature::SigningKey,
-};
+use pelham_crypto::envelope::{OpenedPayload, PayloadOpening};
 use pelham_types::{Entry, Height, client_protocol::PayloadResult, derive_transfer_id};
 use tokio::time::{Instant, sleep};
 
@@ -151,7 +148,7 @@ impl Reader {
         // A configuration that does not list the key in use is older than that key.
         let is_listed = configuration.find_key(&keys.get_current().get_public_key()).is_some();
         let is_current = |key| configuration.is_current_key(endpoint.member, &key);
-        let has_current_key = keys.iter().map(SigningKey::get_public_key).any(is_current);
+        let has_current_key = keys.iter().map(|key| key.get_public_key()).any(is_current);
         (has_current_key || !is_listed).then_some(()).ok_or(ReadError::KeyRefused)
     }
 }

@@ -49,6 +49,8 @@ struct Driver {
     stale_key_handler: StaleKeyHandler,
     /// Each task returns the reserved bytes of its transfers.
     read_tasks: JoinSet<usize>,
+    /// The bundles that are being signed again, and so are not in `bundles`.
+    signing_tasks: JoinSet<PendingBundle>,
     event_sender: mpsc::Sender<LinkEvent>,
 }
 
@@ -80,12 +82,17 @@ pub(super) async fn run_driver(
         link_count: 0,
         stale_key_handler,
         read_tasks: JoinSet::new(),
+        signing_tasks: JoinSet::new(),
         event_sender,
     };
     let mut ticker = interval(Duration::from_millis(POLL_INTERVAL_MS));
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut is_open = true;
-    while is_open || !driver.bundles.is_empty() || !driver.read_tasks.is_empty() {
+    while is_open
+        || !driver.bundles.is_empty()
+        || !driver.read_tasks.is_empty()
+        || !driver.signing_tasks.is_empty()
+    {
         let is_poll_due = tokio::select! {
             Some(event) = events.recv() => driver.handle_event(event),
             bundle = bundles.recv(), if is_open => {
@@ -96,6 +103,10 @@ pub(super) async fn run_driver(
             Some(Ok(reserved_bytes)) = driver.read_tasks.join_next() => {
                 driver.shared.free_bytes.add_permits(reserved_bytes);
                 false
+            }
+            Some(Ok(bundle)) = driver.signing_tasks.join_next() => {
+                driver.add_bundle(bundle);
+                true
             }
             _ = ticker.tick() => true,
         };
@@ -214,13 +225,15 @@ impl Driver {
 
     /// Replaces bundle `id` with one of its unanswered groups, or removes it if it has none.
     fn sign_unanswered(&mut self, id: BundleId) {
-        let now_ms = self.get_time_ms();
-        if let Some(bundle) = self.bundles.get_mut(&id).filter(|bundle| !bundle.is_answered()) {
-            let earliest_ms = self.shared.ledger_clock.borrow().get_earliest_time_ms();
-            bundle.sign_unanswered(&self.endpoint, earliest_ms);
-            self.router.handle_bundle(now_ms, id, bundle.weight);
-        }
         self.remove_if_answered(id);
+        let Some(mut bundle) = self.bundles.remove(&id) else { return };
+        self.router.abandon_bundle(id);
+        let endpoint = Arc::clone(&self.endpoint);
+        let earliest_ms = self.shared.ledger_clock.borrow().get_earliest_time_ms();
+        self.signing_tasks.spawn_blocking(move || {
+            bundle.sign_unanswered(&endpoint, earliest_ms);
+            bundle
+        });
     }
 
     /// Passes the transfers of bundle `id` that the ledger skips to the [`StaleKeyHandler`].

@@ -1,6 +1,6 @@
 //! A signed bundle, and the callers that wait for its transfers.
 
-use std::sync::Arc;
+use std::{sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
 use pelham_crypto::{envelope::PayloadDigests, hash_bytes};
@@ -14,6 +14,8 @@ use crate::{
     CertifiedEntry, FingerprintKeys, Step, Transfer, TransferResult, credentials::Credentials,
     endpoint::Endpoint, routing::BundleId,
 };
+
+const SIGNATURE_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) struct PendingBundle {
     /// Also the request id of its messages.
@@ -88,6 +90,8 @@ impl SentTransfer {
 impl PendingBundle {
     /// Encrypts, encodes and signs `items`, which must fit in one bundle. If the ledger does not
     /// list the client's key, the callers get `Unknown`, and the error is their reserved bytes.
+    ///
+    /// It blocks while the key's token is slow or fails, until the last caller's deadline.
     pub fn sign(
         endpoint: &Endpoint,
         id: BundleId,
@@ -118,15 +122,33 @@ impl PendingBundle {
         }
         transfer_indexes.sort_unstable();
         let (network, recipients) = (&endpoint.network, configuration.get_recipients());
-        let bundle = Bundle::sign_encrypted(
+        let mut bundle = Bundle::build_unsigned(
             network,
             endpoint.member,
-            &credentials.key,
+            credentials.key.get_public_key(),
             (submitted_at_ms, expires_at_ms),
             instructions,
             (envelope_lengths, Some(recipients)),
             &content.payloads,
         );
+        let digest = bundle.compute_digest(&network.id);
+        bundle.signature = loop {
+            if let Ok(signature) = credentials.key.sign_digest_blocking(&digest) {
+                break signature;
+            }
+            let now = Instant::now();
+            for sent in sent_transfers.iter_mut().filter(|sent| sent.caller.deadline <= now) {
+                sent.caller.send_result(TransferResult::Unknown);
+            }
+            if !sent_transfers.iter().any(|sent| sent.caller.is_waiting()) {
+                return Err(reserved_bytes);
+            }
+            if endpoint.is_replaced(&credentials) {
+                let items = sent_transfers.into_iter().map(|sent| (sent.transfer, sent.caller));
+                return Self::sign(endpoint, id, items.collect(), (submitted_at_ms, expires_at_ms));
+            }
+            thread::sleep(SIGNATURE_RETRY_DELAY);
+        };
         let encode_request = |request| Arc::new(wire::encode_message(&(id, request)).into());
         Ok(Self {
             id,
@@ -145,7 +167,7 @@ impl PendingBundle {
             recipients,
             fingerprint_keys: keys,
             next_deadline: Instant::now(),
-            unanswered_count: sent_transfers.len(),
+            unanswered_count: sent_transfers.iter().filter(|sent| sent.caller.is_waiting()).count(),
             transfers: sent_transfers,
             transfer_indexes,
         })

@@ -19,10 +19,12 @@ pub(super) async fn check_liveness() -> impl IntoResponse {
     build_probe_response(true)
 }
 
-/// Succeeds if enough validators have answered the last poll, which every submission needs.
+/// Succeeds if enough validators have answered the last poll and the key can sign. Every submission
+/// needs both.
 pub(super) async fn check_readiness(State(service): State<Arc<Service>>) -> impl IntoResponse {
     let poll = service.client.fetch_recent_configuration(MAX_CONFIGURATION_AGE);
-    build_probe_response(matches!(tokio::time::timeout(READINESS_TIMEOUT, poll).await, Ok(Ok(_))))
+    let is_polled = matches!(tokio::time::timeout(READINESS_TIMEOUT, poll).await, Ok(Ok(_)));
+    build_probe_response(is_polled && service.client.find_key_failure().is_none())
 }
 
 fn build_probe_response(is_passed: bool) -> impl IntoResponse {

@@ -66,6 +66,8 @@ pub(super) async fn get_metrics(State(service): State<Arc<Service>>) -> impl Int
     let pending_count = service.admission.count_pending_transfers();
     set_gauge("pending_transfers", "Transfers that await their outcomes", pending_count as f64);
     set_gauge("open_streams", "Open event streams", service.admission.count_streams() as f64);
+    let is_key_usable = service.client.find_key_failure().is_none();
+    set_gauge("key_usable", "Whether the client key can send payments", is_key_usable.into());
     let invalid_count = service.policy.borrow().invalid_file_count as f64;
     set_gauge("invalid_access_files", "Token and TLS files that are not in force", invalid_count);
     if let Some(certified) = certified {

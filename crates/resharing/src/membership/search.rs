@@ -116,7 +116,7 @@ impl Membership {
 
     /// Accepts any key at the peer's address, because that key may have been replaced.
     async fn exchange_proof(&self, peer_position: usize) -> Option<()> {
-        let (mut addresses, key) = (self.list_peer_addresses(), self.get_identity());
+        let (mut addresses, key) = (self.list_peer_addresses(), self.get_identity().into());
         let address = addresses.swap_remove(peer_position.checked_rem(addresses.len())?);
         let (request, transport) =
             (Request::ExchangeProofs(self.get_latest_proof()), &self.setup.transport);
@@ -185,7 +185,12 @@ impl Membership {
 
     fn create_client(&self) -> CommitteeClient {
         let (transport, nonce) = (self.setup.transport.clone(), self.setup.rng.lock().random());
-        CommitteeClient { network: self.get_network(), key: self.get_identity(), transport, nonce }
+        CommitteeClient {
+            network: self.get_network(),
+            key: self.get_identity().into(),
+            transport,
+            nonce,
+        }
     }
 
     /// Extends `timeout` by twice the round trips of a request on a new connection.

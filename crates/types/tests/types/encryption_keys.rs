@@ -2,8 +2,8 @@
 
 use pelham_crypto::signature::{PublicKey, SigningKey};
 use pelham_types::{
-    AccountId, BlockVersion, ClientKey, Configuration, Digest, FaultBounds, Genesis, IdElement,
-    MemberIdentity, NewMember, OPERATOR, Operation, OperationContext, PublicKeyPair,
+    AccountId, BlockVersion, ClientKey, ClientKeys, Configuration, Digest, FaultBounds, Genesis,
+    IdElement, MemberIdentity, NewMember, OPERATOR, Operation, OperationContext, PublicKeyPair,
     development::DevelopmentNetwork, wire,
 };
 
@@ -104,4 +104,14 @@ fn network_id_covers_the_encryption_keys_of_the_genesis() {
     assert_eq!(configuration.find_encryption_key(AccountId(1)), Some((0, encryption_key)));
     add_key(genesis.members[1].validator_key).check_structure().unwrap_err();
     Genesis { format_version: 1, id_element: None, ..changed }.check_structure().unwrap_err();
+}
+
+#[test]
+fn key_file_of_an_earlier_release_signs_and_decrypts_with_one_key() {
+    let [current, retired] = ["01", "02"].map(|byte| byte.repeat(32));
+    let text = format!(r#"{{"current":"{current}","retired":["{retired}"]}}"#);
+    let keys: ClientKeys = serde_json::from_str(&text).unwrap();
+    assert_eq!(keys.get_current().get_public_pair().encryption_key, None);
+    assert!(keys.iter().all(|key| keys.find_decryption_key(&key.get_public_key()).is_some()));
+    assert_eq!(serde_json::to_string(&keys).unwrap(), text);
 }

@@ -52,8 +52,7 @@ impl Misbehavior {
                     keys.index,
                     cluster
                         .load_credentials(AccountId::from_genesis_validator(keys.index))?
-                        .key
-                        .get_current()
+                        .get_signing_key()
                         .clone(),
                 );
                 hooks.wrap_node =

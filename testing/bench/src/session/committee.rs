@@ -105,8 +105,8 @@ pub async fn change_committee(
         .iter()
         .flat_map(|plan| plan.validator_set.iter_validators())
         .count();
-    let (key, planned_at_us) = (cluster.load_credentials(OPERATOR)?.key, get_unix_us());
-    let coordinator = CommitteeClient::new(cluster.get_network().clone(), key.get_current());
+    let planned_at_us = get_unix_us();
+    let coordinator = CommitteeClient::new(cluster.get_network().clone(), client.get_signer());
     let result =
         coordinator.reshare_key(CommitteeProof::from_configuration(certified), STEP_TIMEOUT);
     let (activation, _) = result.await.context("the plan is gone")??;

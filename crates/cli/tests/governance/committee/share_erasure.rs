@@ -62,8 +62,13 @@ fn replaced_plan_loses_its_shares_and_gets_no_new_ones_even_after_a_crash() {
         CommitteeProof::from_configuration(certified.await.unwrap())
     });
     let reshare_key = |test: &TestCluster| {
-        let keys = test.cluster.load_credentials(pelham_types::OPERATOR).unwrap().key;
-        let client = CommitteeClient::new(test.cluster.get_network().clone(), keys.get_current());
+        let key = test
+            .cluster
+            .load_credentials(pelham_types::OPERATOR)
+            .unwrap()
+            .get_signing_key()
+            .clone();
+        let client = CommitteeClient::new(test.cluster.get_network().clone(), key.into());
         runtime.block_on(client.reshare_key(proof.clone(), Duration::from_secs(30))).unwrap()
     };
     let has_pending_share =

@@ -192,7 +192,7 @@ async fn send_requests(
     counters: &Mutex<Counters>,
 ) -> Result<()> {
     let network = source.credentials.network.clone();
-    let identity = Identity::new(&source.credentials.key.get_current().to_bytes(), network.id.0);
+    let identity = Identity::new(&source.credentials.get_signing_key().to_bytes(), network.id.0);
     let target = &network.genesis.members[usize::from(source.gateway)];
     let connection = stream::connect_from(
         source_ip,

@@ -48,7 +48,8 @@ impl RequestSource {
         gateway_count: usize,
         start_us: u64,
     ) -> Self {
-        let ClientCredentials { network, member, key } = &*credentials;
+        let ClientCredentials { network, member, .. } = &*credentials;
+        let key = credentials.get_signing_key();
         let currency = network.genesis.currencies[0].code;
         let byzantine =
             (gateway_count..network.bounds.validator_count).map(|index| AccountId(index as u16));
@@ -60,8 +61,7 @@ impl RequestSource {
             others.next().filter(|_| kind == FloodKind::Settling).unwrap_or(AccountId(0));
         let amount = (kind == FloodKind::Settling).into();
         let instruction = Instruction::new(TransferId::nil(), creditor, currency, amount, &[]);
-        let template =
-            Bundle::sign(network, *member, key.get_current(), u64::MAX, vec![instruction], &[]);
+        let template = Bundle::sign(network, *member, key, u64::MAX, vec![instruction], &[]);
         let (next_original, gateway_count) = (gateway.into(), gateway_count as u64);
         let copies = WithdrawnCopies::default();
         Self {
@@ -84,11 +84,10 @@ impl RequestSource {
                 self.build_submission(rand::random_iter().take(PAYMENTS_PER_BUNDLE))
             }
             FloodKind::SealedCopies => {
-                let ClientCredentials { network, member, key } = &*self.credentials;
+                let credentials @ ClientCredentials { network, member, .. } = &*self.credentials;
+                let key = credentials.get_signing_key();
                 let unix_ms = get_unix_us() / 1000 - COPY_DELAY_MS;
-                build_submit(
-                    self.copies.poll_bundle(network, (*member, key.get_current()), unix_ms)?.bundle,
-                )
+                build_submit(self.copies.poll_bundle(network, (*member, key), unix_ms)?.bundle)
             }
             FloodKind::Junk => self.build_submission([rand::random()]),
             FloodKind::Reads => (self.build_read(elapsed_us), READ_WEIGHT),
@@ -111,8 +110,9 @@ impl RequestSource {
             |sequence| Instruction { id: derive_id(sequence), ..self.template.instructions[0] };
         let instructions = sequences.into_iter().map(build_instruction).collect();
         let mut bundle = Bundle { instructions, ..self.template.clone() };
-        let ClientCredentials { network, key, .. } = &*self.credentials;
-        bundle.signature = key.get_current().sign(&bundle.compute_digest(&network.id));
+        let ClientCredentials { network, .. } = &*self.credentials;
+        let key = self.credentials.get_signing_key();
+        bundle.signature = key.sign(&bundle.compute_digest(&network.id));
         build_submit(bundle)
     }
 

@@ -137,7 +137,7 @@ impl Simulation {
         };
         let client = CommitteeClient {
             network: self.network.clone(),
-            key: self.workload.operator_key.clone(),
+            key: self.workload.operator_key.clone().into(),
             transport: self.create_transport(None),
             nonce: self.rng.random(),
         };

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use pelham_adversary::Strategy;
-use pelham_crypto::signature::{PublicKey, SigningKey};
-use pelham_resharing::{Request, Requester, Response, Step, Transport};
+use pelham_crypto::signature::PublicKey;
+use pelham_resharing::{Request, Requester, Response, Signer, Step, Transport};
 use tokio::sync::oneshot;
 
 use super::{HostId, format_address};
@@ -49,7 +49,7 @@ struct SimulatedTransport {
 impl Transport for SimulatedTransport {
     fn send_request<'a>(
         &'a self,
-        own_key: &'a SigningKey,
+        own_key: &'a Signer,
         address: &'a str,
         request: &'a Request,
     ) -> BoxFuture<'a, Option<(PublicKey, Response)>> {
