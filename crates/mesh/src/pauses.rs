@@ -5,11 +5,15 @@
 
 /// A slow fsync looks like a pause, so one of the pauses in this time must be certain.
 const CONFIRMATION_US: u64 = 1_000_000;
+/// A run is *short* if it lasts less than half of the pause before it, and less than this.
+const MAX_SHORT_RUN_US: u64 = 1_000_000;
+/// The kept packets are younger than the least pause over this number. Peers that wait for this
+/// validator send a summary every few milliseconds, and it needs only one.
+const KEPT_AGE_DIVISOR: u64 = 16;
 
 /// Follows the times at which the sockets are drained.
 pub(crate) struct PauseDetector {
-    /// The least length of a pause. A shorter run than half of it is *short*, and so is the age of
-    /// the packets that are kept.
+    /// The least length of a pause.
     pub min_pause_us: u64,
     drained_at_us: u64,
     /// When the current run ceases to be short.
@@ -47,8 +51,7 @@ impl PauseDetector {
         sent_at_us: u64,
         backlog_age_us: u64,
     ) -> Option<u64> {
-        let max_age_us = self.min_pause_us / 2;
-        let is_pause = self.is_drain_overdue(now_us) && backlog_age_us > max_age_us;
+        let is_pause = self.is_drain_overdue(now_us) && backlog_age_us > self.min_pause_us / 2;
         let paused_at_us = std::mem::replace(&mut self.drained_at_us, now_us);
         if !is_pause {
             return None;
@@ -57,8 +60,8 @@ impl PauseDetector {
             self.confirmed_until_us = now_us + CONFIRMATION_US;
         }
         self.is_repeated = paused_at_us < self.short_run_end_us && now_us < self.confirmed_until_us;
-        self.short_run_end_us = now_us + max_age_us;
-        self.is_repeated.then_some(max_age_us)
+        self.short_run_end_us = now_us + ((now_us - paused_at_us) / 2).min(MAX_SHORT_RUN_US);
+        self.is_repeated.then_some(self.min_pause_us / KEPT_AGE_DIVISOR)
     }
 }
 
@@ -80,7 +83,8 @@ mod tests {
     #[test]
     fn only_a_pause_after_a_short_run_discards_packets() {
         assert_eq!(list_discards(15_000, 0, 140_000), [false, true, true]);
-        assert_eq!(list_discards(50_000, 0, 140_000), [false; 3], "long runs");
+        assert_eq!(list_discards(70_000, 0, 140_000), [false, true, true]);
+        assert_eq!(list_discards(80_000, 0, 140_000), [false; 3], "long runs");
         assert_eq!(list_discards(0, 149_000, 140_000), [false; 3], "slow fsyncs");
         assert_eq!(list_discards(15_000, 0, 100), [false; 3], "an idle network");
     }

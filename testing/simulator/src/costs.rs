@@ -20,6 +20,7 @@ const SYNC_SIGMA: f64 = 0.866;
 #[derive(Clone, Copy)]
 pub(crate) enum Operation {
     DiscardPacket = 3,
+    HandleMessage = 5,
     ReadPacket = 12,
     WritePacket = 15,
     ForwardPacket = 45,
@@ -55,6 +56,12 @@ impl CostModel {
         byte_count: usize,
     ) -> u64 {
         let cost_us = operation as u64 + byte_count as u64 / BYTES_PER_US;
+        self.scale_cost_us(index, cost_us * REFERENCE_VALIDATOR_COUNT) / self.validator_count as u64
+    }
+
+    /// Returns the time that machine `index` takes to decode and handle `message_count` messages.
+    pub(crate) fn compute_messages_us(self, index: ValidatorIndex, message_count: usize) -> u64 {
+        let cost_us = Operation::HandleMessage as u64 * message_count as u64;
         self.scale_cost_us(index, cost_us * REFERENCE_VALIDATOR_COUNT) / self.validator_count as u64
     }
 
