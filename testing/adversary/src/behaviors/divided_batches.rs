@@ -14,6 +14,9 @@ use rand::Rng;
 use super::{AddressedMessage, Behavior, Context};
 use crate::{Coalition, junk::sign_junk_bundle};
 
+/// Each member of [`Division::RotatingAcks`] authors once in this many rounds, which outlast its exclusion.
+const ROTATION_ROUNDS: u64 = 66;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Division {
     /// Each half of the honest validators gets another batch, and both become available. Only one
@@ -22,6 +25,9 @@ pub(crate) enum Division {
     /// At most f honest validators, and the partially cut ones, get the coalition's ACKs and READYs.
     /// If those proposed the batch too early, the others could not vote for their blocks.
     SelectiveAcks,
+    /// The same by one author at a time, each too rarely to be excluded from speculation. Its batch has
+    /// too few honest holders.
+    RotatingAcks,
 }
 
 pub(crate) struct DividedBatches {
@@ -70,6 +76,12 @@ impl DividedBatches {
         Self { division, authored_round: 0, bundles: Vec::new(), unanswered: Vec::new() }
     }
 
+    fn is_authoring(&self, coalition: &Coalition, round: Round) -> bool {
+        let position = coalition.members.iter().take_while(|it| *it != coalition.own_index).count();
+        let first_round = ROTATION_ROUNDS * position as u64 / coalition.members.len() as u64;
+        self.division != Division::RotatingAcks || round % ROTATION_ROUNDS == first_round
+    }
+
     /// Returns the recipients of each variant of `name`, and those of the coalition's ACKs for it.
     fn choose_recipients(&self, coalition: &Coalition, name: BatchName) -> Vec<[MemberSet; 2]> {
         let collect_set =
@@ -84,7 +96,11 @@ impl DividedBatches {
         let rng = &mut coalition.create_shared_rng("selective-acks", name.round);
         let honest = coalition.shuffle_honest(rng);
         let min_holder_count = (bounds.quorum - bounds.get_fault_count()).min(honest.len());
-        let holders = collect_set(&honest[..rng.random_range(min_holder_count..=honest.len())]);
+        let holder_count = match self.division {
+            Division::RotatingAcks => min_holder_count,
+            _ => rng.random_range(min_holder_count..=honest.len()),
+        };
+        let holders = collect_set(&honest[..holder_count]);
         let omitted_count = rng.random_range(0..coalition.partially_cut.len().max(1));
         let informed = collect_set(&honest[..bounds.byzantine_count.saturating_sub(omitted_count)]);
         vec![[holders, informed.unite(&coalition.partially_cut)]]
@@ -148,7 +164,7 @@ impl Behavior for DividedBatches {
             Message::Consensus(message) => message.get_proposal_round().unwrap_or(0),
             _ => return vec![addressed],
         };
-        if round > self.authored_round {
+        if round > self.authored_round && self.is_authoring(context.coalition, round) {
             self.authored_round = round;
             let name = BatchName { round, author: context.coalition.own_index };
             let variants = (0..).zip(self.choose_recipients(context.coalition, name));
