@@ -38,7 +38,7 @@ The running time hardly shows the shortage, and the time in the run queue does. 
 ## What went wrong
 
 Clients and gateways derived their timeouts from the genesis tick too. With 120 validators on 16 cores and a lower limit of 10 ms, rounds took 450 ms while standby gateways expected a batch within 26 ms.
-Clients sent 2,496 copies of 1,494 bundles, and p99 was 6.5 s against 2.3 s with the fixed tick.
+Clients sent 2,496 copies of 1,494 bundles, and p99 was 6.5 s against 2.3 s with the fixed tick. They now follow the current tick.
 
 ## Limits
 

@@ -47,10 +47,7 @@ impl ClusterOptions {
             currencies: None,
             id_element: Some(IdElement::Uetr),
             addresses: Addresses::Loopback,
-            timing: Timing {
-                round_trip_ms: 1,
-                tick_ms: compute_tick_ms(validator_count, core_count),
-            },
+            timing: Timing { round_trip_ms: 1, tick_ms: 10 },
             max_batch_weight: batch_weight.clamp(min_weight, Genesis::DEFAULT_MAX_BATCH_WEIGHT),
             worker_thread_count: NonZeroUsize::new((core_count / validator_count).clamp(1, 4)),
             raise_thread_priorities: Some(false),
@@ -72,27 +69,5 @@ impl ClusterOptions {
             raise_thread_priorities: None,
             min_repair_interval_ms: None,
         })
-    }
-}
-
-/// Scales the tick with the CPU time of one step on all validators. A validator's step has a fixed
-/// cost for cryptography, one for its n frames, and one for its n^2 ACKs and READYs. With a shorter
-/// tick, rounds take the CPU time that transfers need. See `journal/validator-cpu.md`.
-fn compute_tick_ms(validator_count: usize, core_count: usize) -> u64 {
-    let divisor = core_count * 45;
-    let step_cost = 120 + validator_count + validator_count.pow(2) / 160;
-    (4 * validator_count * step_cost / divisor).clamp(10, 1000) as u64
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn tick_scales_with_validators_per_core() {
-        let cases = [(6, 32, 10), (6, 2, 33), (120, 32, 110), (240, 32, 480), (240, 1, 1000)];
-        for (validator_count, core_count, expected_ms) in cases {
-            assert_eq!(compute_tick_ms(validator_count, core_count), expected_ms);
-        }
     }
 }
