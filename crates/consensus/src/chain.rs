@@ -248,6 +248,10 @@ mod tests {
     struct NoBatches;
 
     impl BatchView for NoBatches {
+        fn list_speculative(&self, _: Round, _: MemberSet) -> Vec<BatchId> {
+            Vec::new()
+        }
+
         fn list_proposable(&self, _: Round, _: MemberSet) -> Vec<BatchId> {
             Vec::new()
         }

@@ -5,7 +5,7 @@
 //!
 //! 1. entered r on a notarization for r - 1, and proposes at once;
 //! 2. collects proposals until every reachable validator has sent one, or until a grace period
-//!    after q - k have;
+//!    after q - k have, and briefly waits for the fsync of the batches that came with them;
 //! 3. casts its first vote: for a proposal that has f + k + 1 votes, or f + 1 and the lowest known
 //!    tag, even during collection, and otherwise for the lowest valid tag;
 //! 4. also votes for every other proposal that has f + k + 1 votes, or f + 1 and a tag no higher
@@ -27,7 +27,9 @@
 mod chain;
 mod election;
 mod engine;
+mod extension;
 mod shares;
+mod speculation;
 mod voter;
 
 pub use chain::Chain;
@@ -41,6 +43,9 @@ pub trait BatchView {
     /// Returns, in ascending order, the unsettled batches that are proposable and that a block of
     /// `round` may include.
     fn list_proposable(&self, round: Round, unresponsive: MemberSet) -> Vec<BatchId>;
+
+    /// Returns those batches, and the ones that voters will probably, but not certainly, find available.
+    fn list_speculative(&self, round: Round, unresponsive: MemberSet) -> Vec<BatchId>;
 
     /// Returns `block`'s batches, if each is known to be available.
     fn resolve_batches(&self, block: &Block) -> Option<Vec<BatchId>>;

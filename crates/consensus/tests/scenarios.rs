@@ -437,15 +437,53 @@ fn has_normal_timeouts(scenario: &mut Scenario, first_round: u64, last_round: u6
     !scenario.take_step(TIMEOUTS.grace_us).votes.is_empty()
 }
 
+/// Delivers a proposal of the current round from the peer that [`has_normal_timeouts`] omits.
+fn receive_late_proposal(scenario: &mut Scenario, delay_us: u64) {
+    let proposal = scenario.build_proposal(4, scenario.consensus.get_notarization(), 0, &[]);
+    scenario.now_us += delay_us;
+    scenario.receive_message(4, ConsensusMessage::Proposal(proposal));
+}
+
 #[test]
 fn timeouts_are_extended_from_a_long_unfinalized_run_until_they_are_reset() {
     let mut scenario = Scenario::new();
     assert!(has_normal_timeouts(&mut scenario, 999, 1000), "skipped rounds do not count");
+    receive_late_proposal(&mut scenario, 1_000_000);
     assert!(has_normal_timeouts(&mut scenario, 1000, 1012));
     assert!(!has_normal_timeouts(&mut scenario, 1012, 1016));
     assert_eq!(scenario.take_step(TIMEOUTS.get_extension_us(1016, 16)).votes.len(), 1);
     scenario.consensus.reset_timeouts();
+    receive_late_proposal(&mut scenario, 1_000_000);
     assert!(has_normal_timeouts(&mut scenario, 1016, 1020));
+}
+
+#[test]
+fn extended_collection_lasts_at_most_twice_the_longest_delay_of_a_proposal() {
+    let mut scenario = Scenario::new();
+    assert!(has_normal_timeouts(&mut scenario, 999, 1000));
+    receive_late_proposal(&mut scenario, 5000 - TIMEOUTS.grace_us);
+    assert!(!has_normal_timeouts(&mut scenario, 1000, 1040));
+    assert_eq!([9999, 1].map(|elapsed_us| scenario.take_step(elapsed_us).votes.len()), [0, 1]);
+}
+
+#[test]
+fn first_vote_waits_briefly_for_unsynced_batches() {
+    for (is_synced, expected_counts) in [(true, [1, 0]), (false, [0, 1])] {
+        let mut scenario = Scenario { has_unsynced_batches: true, ..Scenario::new() };
+        scenario.receive_proposals(0..5);
+        assert_eq!(scenario.take_step(0).votes, []);
+        scenario.has_unsynced_batches = !is_synced;
+        let delays_us = [TIMEOUTS.ack_wait_us - 1, 1];
+        assert_eq!(delays_us.map(|it| scenario.take_step(it).votes.len()), expected_counts);
+    }
+}
+
+#[test]
+fn late_validator_with_enough_proposals_votes_after_the_normal_gap() {
+    let mut scenario = Scenario { is_late: true, ..Scenario::new() };
+    let proposals = scenario.receive_proposals(0..3);
+    scenario.take_step(0);
+    assert_eq!(scenario.take_step(TIMEOUTS.round_trip_us).votes, proposals[..1]);
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub struct Timing {
 /// The timeouts of all components. Safety depends on none of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimingPolicy {
-    /// The least time between two consensus steps.
+    /// The least mean time between two consensus steps.
     pub tick_us: u64,
     /// The round trip of the slowest link between honest validators.
     pub round_trip_us: u64,
@@ -45,6 +45,8 @@ pub struct TimingPolicy {
     /// Collection ends this long after the own proposal, at the latest. That proposal brings
     /// every honest peer into the round, so a round trip and a tick cover all of their proposals.
     pub collection_us: u64,
+    /// The longest time that a first vote waits for the ACKs of the batches that have arrived.
+    pub ack_wait_us: u64,
     /// How long after the first vote an undecided round counts as split.
     pub stall_us: u64,
     /// The least length of a round while there is nothing to settle.
@@ -61,7 +63,7 @@ pub struct TimingPolicy {
     pub idle_sync_delay_us: u64,
     /// A validator that receives no message for this long may have been paused or cut off.
     pub silence_us: u64,
-    /// How long a late validator's first frame of a round waits for a vote or header share to carry.
+    /// How long an intermittent validator's first frame of a round waits for a vote or header share.
     pub rejoin_wait_us: u64,
     /// How long after a step a validator starts to send summaries to the peers that it waits for.
     pub summary_delay_us: u64,
@@ -122,6 +124,7 @@ impl TimingPolicy {
             grace_us: tick_us.max(round_trip_us) / 2,
             proposal_gap_us: tick_us.max(round_trip_us) / 4,
             collection_us: tick_us + 3 * round_trip_us / 2,
+            ack_wait_us: tick_us / 2,
             stall_us: (8 * step_us).max(MIN_STALL_US),
             idle_round_us: 1_000_000,
             clock_interval_us: 500_000,
@@ -153,14 +156,6 @@ impl TimingPolicy {
         }
         let excess_count = stalled_round_count.saturating_sub(MAX_UNEXTENDED_RUN);
         excess_count.saturating_mul(EXTENSION_INCREMENT_US).min(self.max_extension_us)
-    }
-
-    /// Returns whether a batch leaves with the round's proposal, a step before it must. Over long
-    /// links validators are up to a step apart, and a fifth of the batches that leave with the vote
-    /// miss their round. Over short links the extra step only adds delay. See
-    /// `journal/step-timing.md`.
-    pub fn is_sealing_with_proposal(&self) -> bool {
-        self.round_trip_us >= self.tick_us
     }
 }
 

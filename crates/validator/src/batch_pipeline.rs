@@ -79,6 +79,11 @@ impl BatchPipeline {
         self.is_deferred
     }
 
+    /// Returns whether a batch is being verified or synced.
+    pub fn is_busy(&self) -> bool {
+        self.verification.is_some() || self.log.is_syncing() || self.log.is_sync_needed()
+    }
+
     pub fn get_timer_us(&self) -> Option<u64> {
         self.due_us
     }

@@ -32,7 +32,7 @@ struct EpochPace {
     /// The round of the latest poll, and whether the validator entered it late.
     seen_round: Round,
     is_late: bool,
-    /// Until this time, a late validator takes no step that has neither a vote nor a header share.
+    /// Until this time, an intermittent validator takes no step that has neither a vote nor a header share.
     rejoin_end_us: u64,
     /// When the latest message arrived.
     received_at_us: u64,
@@ -95,7 +95,7 @@ impl Pace {
         };
         epoch.seen_round = round;
         epoch.is_late = is_intermittent || epoch.silence_end.is_some_and(has_missed_start);
-        epoch.rejoin_end_us = now_us + if epoch.is_late { self.timing.rejoin_wait_us } else { 0 };
+        epoch.rejoin_end_us = now_us + if is_intermittent { self.timing.rejoin_wait_us } else { 0 };
     }
 
     /// Returns whether the validator entered the round late, and has sent nothing in it.
@@ -128,15 +128,15 @@ impl Pace {
     }
 
     /// Starts the tick after a step with `messages`, and permits the batch that may leave with them.
+    /// The tick counts from when the step was allowed, so the step after a slow one need not wait.
     pub fn record_step(&mut self, now_us: u64, messages: &[ConsensusMessage]) {
         let epoch = &mut self.epoch;
-        (epoch.stepped_at_us, epoch.next_step_us) = (now_us, now_us + self.timing.tick_us);
+        epoch.stepped_at_us = now_us;
+        epoch.next_step_us = (epoch.next_step_us.min(now_us) + self.timing.tick_us).max(now_us);
         for message in messages {
             match message {
                 ConsensusMessage::Proposal(proposal) => {
-                    let is_deferred = !self.timing.is_sealing_with_proposal();
-                    let round = proposal.block.round - Round::from(is_deferred);
-                    epoch.sealable_round = epoch.sealable_round.max(round);
+                    epoch.sealable_round = proposal.block.round;
                 }
                 ConsensusMessage::Vote(proposal, _) => {
                     (epoch.voted_round, epoch.sealable_round) =
@@ -180,5 +180,22 @@ impl Pace {
 
     pub fn list_timers_us(&self, is_asking: bool) -> [u64; 3] {
         [self.get_next_step_us(), self.epoch.rejoin_end_us, self.get_next_flush_us(is_asking)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::Timing;
+
+    use super::*;
+
+    #[test]
+    fn only_one_step_after_a_slow_one_precedes_its_tick() {
+        let mut pace = Pace::new(TimingPolicy::new(Timing::from_round_trip(30)));
+        let next_times_ms = [100, 100, 125, 160, 175].map(|now_ms| {
+            pace.record_step(1000 * now_ms, &[]);
+            pace.get_next_step_us() / 1000
+        });
+        assert_eq!(next_times_ms, [100, 125, 150, 175, 200]);
     }
 }

@@ -10,6 +10,8 @@ pub(crate) struct Peers {
     pub links: Links,
     /// The highest round in which each peer has sent a proposal or a vote.
     pub rounds: Vec<Round>,
+    /// This validator's round when each peer's latest vote arrived.
+    vote_rounds: Vec<Round>,
 }
 
 impl Peers {
@@ -18,12 +20,27 @@ impl Peers {
         let validators = network.epoch.validator_set.iter_validators();
         let all = validators.map(|(index, _)| index).filter(|peer| *peer != own_index).collect();
         let rounds = vec![0; network.bounds.validator_count];
-        Self { bounds: network.bounds, all, links: links.restrict_to(all), rounds }
+        Self {
+            bounds: network.bounds,
+            all,
+            links: links.restrict_to(all),
+            vote_rounds: rounds.clone(),
+            rounds,
+        }
     }
 
     pub fn record_round(&mut self, peer: ValidatorIndex, round: Round) {
         let highest_round = &mut self.rounds[usize::from(peer)];
         *highest_round = round.max(*highest_round);
+    }
+
+    pub fn record_vote(&mut self, peer: ValidatorIndex, round: Round) {
+        self.vote_rounds[usize::from(peer)] = round;
+    }
+
+    /// Returns the peers from which a vote has arrived in `first_round` or later.
+    pub fn list_voters(&self, first_round: Round) -> MemberSet {
+        self.all.iter().filter(|peer| self.vote_rounds[usize::from(*peer)] >= first_round).collect()
     }
 
     /// Returns whether no honest peer is known to receive this validator's packets in time.

@@ -19,6 +19,7 @@ pub static TIMEOUTS: LazyLock<TimingPolicy> = LazyLock::new(|| TimingPolicy {
     round_trip_us: 12_000,
     proposal_gap_us: 1000,
     collection_us: 20_000,
+    ack_wait_us: 50,
     stall_us: 10_000,
     step_us: 200,
     ..TimingPolicy::new(Timing::from_round_trip(30))
@@ -30,6 +31,10 @@ pub struct AvailableBatches(pub BTreeMap<BatchName, Digest>);
 impl BatchView for AvailableBatches {
     fn list_proposable(&self, _: Round, _: MemberSet) -> Vec<BatchId> {
         self.0.iter().map(|(&name, &digest)| BatchId { name, digest }).collect()
+    }
+
+    fn list_speculative(&self, round: Round, unresponsive: MemberSet) -> Vec<BatchId> {
+        self.list_proposable(round, unresponsive)
     }
 
     fn resolve_batches(&self, block: &pelham_types::Block) -> Option<Vec<BatchId>> {
@@ -49,6 +54,7 @@ pub struct Scenario {
     pub log: Vec<Record>,
     pub now_us: u64,
     pub vote_delay_us: u64,
+    pub has_unsynced_batches: bool,
     pub is_late: bool,
 }
 
@@ -83,6 +89,7 @@ impl Scenario {
             log,
             now_us: 0,
             vote_delay_us: 0,
+            has_unsynced_batches: false,
             is_late: false,
         }
     }
@@ -160,6 +167,7 @@ impl Scenario {
             reachable: self.peers.iter().copied().collect::<MemberSet>(),
             unresponsive: MemberSet::default(),
             vote_delay_us: self.vote_delay_us,
+            has_unsynced_batches: self.has_unsynced_batches,
             is_late: self.is_late,
         });
         self.log.extend(step.records);

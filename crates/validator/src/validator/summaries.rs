@@ -17,6 +17,9 @@ use crate::outbox::Outbox;
 const SENDER_DIVISOR: u32 = 3;
 /// The recipients of one sender in each interval.
 const RECIPIENT_COUNT: usize = 4;
+/// All but one of them have voted within this many rounds, if any such peer is awaited. Most others
+/// are Byzantine or down.
+const RECENT_VOTE_ROUNDS: u64 = 64;
 /// The interval is at least this fraction of the time since the step, so a long stall costs little.
 const BACKOFF_DIVISOR: u64 = 32;
 
@@ -39,6 +42,19 @@ impl Validator {
         self.sampling_rng.random_range(mean_us / 2..=3 * mean_us / 2)
     }
 
+    fn choose_recipients(&mut self, awaited: MemberSet) -> MemberSet {
+        let first_round = self.consensus.get_round().saturating_sub(RECENT_VOTE_ROUNDS);
+        let voters = awaited.intersect(&self.peers.list_voters(first_round));
+        let rng = &mut self.sampling_rng;
+        let preferred =
+            MemberSet::from_iter(voters.iter().choose_multiple(rng, RECIPIENT_COUNT - 1));
+        let others = awaited
+            .subtract(&preferred)
+            .iter()
+            .choose_multiple(rng, RECIPIENT_COUNT - preferred.len());
+        preferred.unite(&MemberSet::from_iter(others))
+    }
+
     /// Sends the summary that is due. The mesh adds the own votes and shares that its recipient lacks.
     pub(super) fn send_summary(&mut self, now_us: u64, outbox: &mut Outbox) {
         if self.summary_due_us.is_none_or(|due_us| now_us < due_us) || !self.restart.is_signing() {
@@ -54,7 +70,7 @@ impl Validator {
             return;
         };
         let awaited = self.peers.all.subtract(&counted);
-        let recipients = awaited.iter().choose_multiple(&mut self.sampling_rng, RECIPIENT_COUNT);
+        let recipients = self.choose_recipients(awaited);
         let notarization = ConsensusMessage::Notarization(self.consensus.get_notarization());
         let votes = [
             Some(notarization),
@@ -66,6 +82,6 @@ impl Validator {
         let header_partial_certificate =
             header.and_then(|(header, _)| self.certifier.build_partial_certificate(header));
         let messages = votes.map(Message::Consensus).chain(header_partial_certificate);
-        outbox.push_shared(MemberSet::from_iter(recipients), messages.collect());
+        outbox.push_shared(recipients, messages.collect());
     }
 }

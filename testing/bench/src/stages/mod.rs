@@ -109,6 +109,7 @@ impl EventTimes {
                 .iter()
                 .filter_map(|(name, _)| self.proposable_times_us.get(name))
                 .copied()
+                .chain(get_step_time(BlockStep::Proposal))
                 .min(),
             get_step_time(BlockStep::Proposal),
             get_step_time(BlockStep::Vote),

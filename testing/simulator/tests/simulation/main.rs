@@ -6,6 +6,7 @@ mod attacks;
 mod fuzzing;
 mod handover;
 mod hiding;
+mod latency;
 mod ledger_time;
 mod planted_bugs;
 mod quorum;
