@@ -161,7 +161,7 @@ class ExamplesTest(unittest.TestCase):
             ('"creditor": 1', '"creditor": true', 1),
             ('"kind": "transfer"', '"kind": "legacy"', 1),
             ('"kind": "transfer"', '"kind": {"transfer": null}', 1),
-            ('"kind": "transfer"', '"kind": "completion"', 2),
+            ('"kind": "transfer"', '"kind": "later_kind"', 2),
             ('"format_version": 3', '"format_version": 4', 2),
             ('"format_version": 3', '"format_version": 3, "operation": {"set_timing": 1}', 1),
         ]:

@@ -49,20 +49,77 @@ OUTCOMES = (
     "linked_failed",
     "limit_exceeded",
     "creditor_signed_off",
+    "payment_limit_exceeded",
+    "debtor_frozen",
+    "too_many_open_payments",
+    "acceptance_required",
+    "not_open",
+    "not_authorized",
 )
-# Each variant in the order of its code, with the name of its only field if it has one.
-KINDS = {
-    "legacy": None,
-    "transfer": None,
-    "return": "original_id",
-    "notice": None,
-    "operation": None,
-    "marker": "value",
-    "key": "payment_id",
-    "slot": "payment_id",
-    "close": "reason",
+
+
+class Variants(dict[str, Any]):
+    """The variants of an enumeration in the order of their codes, each with its fields or None."""
+
+
+# A field's type is a `struct` code, a name that `encode_field` knows, Variants, a dict of further
+# fields, or a list with one type for an optional value.
+CURSOR = {"height": "Q", "position": "I"}
+LINK = {"digest": "32s", "leg_count": "B"}
+ANSWER = {"payment_id": "uuid", "first_entry": CURSOR}
+TURNOVER = {
+    "debit_count": "Q",
+    "debit_sum_minor_units": "decimal",
+    "credit_count": "Q",
+    "credit_sum_minor_units": "decimal",
 }
-CLOSE_REASONS = {"resolved": None, "duplicate": "related_id", "excess_return": None}
+CLOSE_REASONS = Variants(resolved=None, duplicate={"related_id": "uuid"}, excess_return=None)
+CONTROLS = Variants(
+    payment_limit=None,
+    outflow_limit={"window_ms": "I"},
+    bilateral_limit={"window_ms": "I"},
+    balance_floor=None,
+    low_balance_alert=None,
+    freeze={"is_frozen": "?"},
+    acceptance={"timeout_ms": ["I"]},
+    sign_off={"is_signed_off": "?"},
+)
+KINDS = Variants(
+    {
+        "legacy": None,
+        "transfer": None,
+        "return": {"original_id": "uuid"},
+        "notice": None,
+        "operation": None,
+        "marker": {"value": "16s"},
+        "key": {"payment_id": "uuid"},
+        "slot": {"payment_id": "uuid"},
+        "close": {"reason": CLOSE_REASONS},
+        "reservation": {"deadline_ms": "Q"},
+        "queued_transfer": {"deadline_ms": "Q", "is_urgent": "?"},
+        "linked_transfer": {"link": LINK},
+        "linked_reservation": {
+            "deadline_ms": "Q",
+            "link": LINK,
+            "leg_index": "B",
+            "previous_debtor": "H",
+            "next_debtor": "H",
+        },
+        "accept": ANSWER,
+        "reject": {**ANSWER, "reason_code": "reason"},
+        "cancel": ANSWER,
+        "set_control": {"control": CONTROLS},
+        "completion": {"first_entry": CURSOR, "reason_code": ["reason"]},
+        "day_totals": {"business_date": "I", "turnover": TURNOVER},
+        "day_end": {
+            "business_date": "I",
+            "day_number": "I",
+            "first_height": "Q",
+            "last_height": "Q",
+        },
+        "balance_alert": {"is_low": "?"},
+    }
+)
 REFERENCE_NAMES = ("message_id", "end_to_end_id", "transaction_id", "uetr")
 LATEST_FORMAT_VERSION = 3
 LEAF_BYTES = 127
@@ -203,22 +260,48 @@ def decode_integer(text: str) -> int:
     return int(text)
 
 
-def encode_variant(value: str | JsonObject, variants: dict[str, str | None]) -> bytes:
-    """Encodes a kind or a close reason, which is a name, or an object with one name as its key."""
-    [(name, fields)] = [(value, None)] if isinstance(value, str) else value.items()
+def split_variant(value: str | JsonObject) -> tuple[str, JsonObject | None]:
+    """Returns the name and the fields of a variant, which is a name, or an object with one key."""
+    if isinstance(value, str):
+        return value, None
+    [(name, fields)] = value.items()
+    require_condition(fields is not None, f"{name} has null as its fields")
+    return name, fields
+
+
+def encode_variant(value: str | JsonObject, variants: Variants) -> bytes:
+    name, fields = split_variant(value)
     if variants is KINDS and name not in KINDS:
         raise UnverifiableError(f"this program does not know the kind {name!r}")
-    code, field_name = bytes([list(variants).index(name)]), variants[name]
-    if field_name is None:
-        require_condition(isinstance(value, str), f"{name} has no fields")
+    code = bytes([list(variants).index(name)])
+    if variants[name] is None:
+        require_condition(fields is None, f"{name} has no fields")
         return code
-    if not isinstance(fields, dict) or list(fields) != [field_name]:
-        raise ValueError(f"{name} must have exactly the field {field_name}")
-    if field_name == "reason":
-        return code + encode_variant(fields[field_name], CLOSE_REASONS)
-    if field_name == "value":
-        return code + decode_hex(fields[field_name], 16)
-    return code + decode_uuid(fields[field_name])
+    return code + encode_field(fields, variants[name])
+
+
+def encode_field(value: Any, field_type: Any) -> bytes:  # noqa: ANN401
+    match field_type:
+        case Variants():
+            return encode_variant(value, field_type)
+        case dict():
+            has_fields = isinstance(value, dict) and value.keys() == field_type.keys()
+            require_condition(has_fields, f"{value!r} must have the fields {list(field_type)}")
+            return b"".join(encode_field(value[name], item) for name, item in field_type.items())
+        case [item_type]:
+            return b"\x00" if value is None else b"\x01" + encode_field(value, item_type)
+        case "uuid":
+            return decode_uuid(value)
+        case "decimal":
+            return struct.pack("<Q", decode_integer(value))
+        case "reason":
+            require_condition(len(value.encode("ascii")) == 4, f"{value!r} is no reason code")
+            return bytes(value, "ascii")
+        case "16s" | "32s":
+            return decode_hex(value, struct.calcsize(field_type))
+    is_valid = type(value) is (bool if field_type == "?" else int)
+    require_condition(is_valid, f"{value!r} has the wrong type")
+    return struct.pack(f"<{field_type}", value)
 
 
 def encode_added_fields(instruction: JsonObject) -> bytes:
@@ -250,12 +333,18 @@ def encode_entry(entry: JsonObject) -> bytes:
         OUTCOMES.index(entry["outcome"]),
     )
     added_fields = encode_added_fields(instruction)
+    if len(leaf + added_fields) > LEAF_BYTES:
+        added_fields = b"\xff" + blake3(added_fields).digest()
     return (leaf + added_fields).ljust(LEAF_BYTES, b"\x00") if any(added_fields) else leaf
 
 
 def explain_missing_payment(entry: JsonObject) -> str | None:
     """Returns why a verified `entry` is no payment's final outcome, notice or change, if so."""
-    outcome = entry["outcome"]
+    outcome, (kind, _) = entry["outcome"], split_variant(entry["instruction"].get("kind", "legacy"))
+    if kind in ("accept", "reject", "cancel"):
+        return "the entry is only an answer; the payment's completion has its outcome"
+    if kind in ("set_control", "day_totals", "day_end", "balance_alert"):
+        return "the entry is a control or a report"
     if outcome in ("reserved", "queued"):
         return f"the payment is only {outcome}"
     if outcome in ("recorded", "closed", "duplicate", "excess_return"):

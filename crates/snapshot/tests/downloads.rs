@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use pelham_execution::{
     AuditError, HistoryRestorer, RepairedBatch, Store, StoreConfig, StoreError,
-    testing::{TestChain, TestValidator, audit_directory},
+    testing::{EUR, TestChain, TestValidator, audit_directory},
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_flow::SaturationDetector;
@@ -15,8 +15,9 @@ use pelham_snapshot::{
 };
 use pelham_storage::{Access, FileSystem, StorageError};
 use pelham_types::{
-    AccountId, BlockVersion, Height, MemberSet, ValidatorCryptography, ValidatorIndex,
-    client_protocol::Cursor, peer_protocol::PeerResponse, wire,
+    AccountId, BlockVersion, Height, Instruction, Kind, MemberSet, TransferId,
+    ValidatorCryptography, ValidatorIndex, client_protocol::Cursor, peer_protocol::PeerResponse,
+    wire,
 };
 
 const OWN_INDEX: ValidatorIndex = ValidatorIndex(0);
@@ -233,6 +234,74 @@ fn each_false_response_identifies_its_sender_and_changes_nothing() {
         let (validator, faulty) = fixture.restore_disk(&MemoryFileSystem::new(1)).unwrap();
         assert_eq!(faulty, MemberSet::from_iter([FIRST_PEER]), "{name}");
         fixture.check_all_heights(&validator.store);
+    }
+}
+
+/// Returns a fixture whose open payments take about four messages.
+fn build_fixture_with_open_payments() -> Fixture {
+    let mut chain = TestChain::new(6, 1);
+    for debtor in (0..6).map(AccountId) {
+        let build_bundle = |index: u128| {
+            let build_payment = |id| Instruction {
+                kind: Kind::QueuedTransfer { deadline_ms: 1, is_urgent: false },
+                ..Instruction::new(
+                    TransferId::from_u128(id),
+                    AccountId(u16::from(debtor.0 == 0)),
+                    EUR,
+                    1 + i64::from(debtor.0),
+                    &[],
+                )
+            };
+            chain.sign_bundle(
+                debtor,
+                (index * 256..(index + 1) * 256).map(build_payment).collect(),
+                Vec::new(),
+            )
+        };
+        let bundles = (0..48).map(build_bundle).collect();
+        chain.add_block(vec![bundles]);
+    }
+    assert!(chain.get_ledger().count_open_payments() > 50_000);
+    Fixture::from_chain(chain)
+}
+
+#[test]
+fn a_large_ledger_arrives_in_parts_although_a_peer_withholds_or_forges_them() {
+    use PeerResponse::SnapshotParts;
+    let cases: [(Forgery, bool); 3] = [
+        (|_| (), false),
+        (
+            |response| {
+                if let SnapshotParts(parts) = response {
+                    parts.clear()
+                }
+            },
+            false,
+        ),
+        (
+            |response| {
+                if let SnapshotParts(parts) = response {
+                    flip_last_bit(&mut parts[1])
+                }
+            },
+            true,
+        ),
+    ];
+    let mut fixture = build_fixture_with_open_payments();
+    fixture.chain.time_offset_ms = 1000;
+    fixture.chain.add_block(Vec::new());
+    for (forgery, is_false) in cases {
+        fixture.forgery = forgery;
+        let mut has_detected_peer = false;
+        // The seed orders the peers, and the last of equal snapshots is chosen.
+        for seed in 0..8 {
+            fixture.setup.seed = seed;
+            let disk = MemoryFileSystem::new(1);
+            has_detected_peer |= fixture.load_snapshot(&disk).unwrap().contains(FIRST_PEER);
+            // The next block expires payments of the snapshot, and its header commits to the others.
+            open_validator(&disk, &fixture.chain).unwrap().catch_up(&fixture.chain, false).unwrap();
+        }
+        assert_eq!(has_detected_peer, is_false);
     }
 }
 

@@ -98,10 +98,12 @@ fn remove_nonces(instructions: &[Instruction]) -> Vec<Instruction> {
 }
 
 impl Authority {
-    /// Returns the weight of the approvals' signature checks and of the operation.
-    pub(crate) fn get_weight(&self) -> u32 {
+    /// Returns the weight of the approvals' signature checks and of the operation. Approvals are
+    /// checked during execution, so those of a member, which may be Byzantine, weigh as an operation.
+    pub(crate) fn get_weight(&self, debtor: AccountId) -> u32 {
         let approval_count = self.approvals.len().min(MAX_OPERATOR_KEYS) as u32;
-        16 * approval_count + 256 * u32::from(self.operation.is_some())
+        let is_heavy = self.operation.is_some() || (approval_count > 0 && debtor != OPERATOR);
+        16 * approval_count + 256 * u32::from(is_heavy)
     }
 
     pub(crate) fn check_structure(&self, bundle: &Bundle) -> Result<(), BundleError> {
@@ -142,18 +144,19 @@ impl Configuration {
         records.iter().any(|record| Some(record.key) == key && record.revoked_height.is_some())
     }
 
-    /// Returns whether enough administrators of its debtor have approved `bundle`.
+    /// Returns whether enough administrators of its debtor have approved `bundle`. It checks no
+    /// more signatures than the threshold, so an invalid one may hide a valid one.
     pub fn has_administrator_approvals(&self, network_id: &Digest, bundle: &Bundle) -> bool {
         let Bundle { debtor, expires_at_ms, instructions, authority, .. } = bundle;
         let administrators = self.get_account(*debtor).and_then(|x| x.administrators.as_ref());
         administrators.zip(authority.as_ref()).is_some_and(|(administrators, authority)| {
             let message =
                 Approval::hash_controls(network_id, *debtor, *expires_at_ms, instructions);
-            let has_approved = |key: &&PublicKey| {
-                authority.approvals.iter().any(|x| x.key == **key && x.is_valid(&message))
-            };
-            administrators.keys.iter().filter(has_approved).count()
-                >= administrators.threshold.into()
+            let find_approval =
+                |key: &PublicKey| authority.approvals.iter().find(|x| x.key == *key);
+            let threshold = usize::from(administrators.threshold);
+            let approvals = administrators.keys.iter().filter_map(find_approval).take(threshold);
+            approvals.take_while(|approval| approval.is_valid(&message)).count() == threshold
         })
     }
 

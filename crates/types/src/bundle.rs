@@ -277,7 +277,7 @@ impl Bundle {
     /// instruction and 1 for each 2 KiB of payload, plus that of its [`Authority`].
     pub fn get_weight(&self) -> u32 {
         compute_weight(self.instructions.len(), self.get_payload_length())
-            + self.authority.as_ref().map_or(0, |authority| authority.get_weight())
+            + self.authority.as_ref().map_or(0, |authority| authority.get_weight(self.debtor))
     }
 
     /// Checks the size limits, the currency codes and the groups.

@@ -74,8 +74,8 @@ pub use committee::{
 };
 pub use configuration::{
     Account, AccountStatus, CertifiedConfiguration, Configuration, Cutover, Directory,
-    DirectoryEntry, KeyHistory, KeyRecord, OperationContext, OperationError, Turnover,
-    derive_alert_id, derive_day_id,
+    DirectoryEntry, KeyHistory, KeyRecord, NameIndexCache, OperationContext, OperationError,
+    Turnover, derive_alert_id, derive_day_id,
 };
 pub use control::{Control, MAX_WINDOW_LIMITS, NO_LIMIT, WindowLimit};
 pub use digest_selector::DigestSelector;

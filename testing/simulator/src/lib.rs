@@ -10,6 +10,7 @@ mod checker;
 mod committee_change;
 mod costs;
 mod cryptography;
+mod deferred_payments;
 mod families;
 mod faults;
 pub mod fuzzing;

@@ -10,7 +10,7 @@ use pelham_types::{
 };
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{BundleTiming, Violation};
+use crate::{BundleTiming, Violation, deferred_payments::DeferredPayments};
 
 struct PendingBundle {
     encoded: Arc<EncodedBundle>,
@@ -28,6 +28,7 @@ pub(crate) struct Workload {
     /// A bundle without an outcome is sent to another gateway after this long.
     resubmit_interval_us: u64,
     certified: Vec<Arc<EncodedBundle>>,
+    deferred_payments: DeferredPayments,
     /// The position of each certified transfer.
     pub cursors: BTreeMap<(AccountId, TransferId), Cursor>,
     /// Each bundle that has a certified entry.
@@ -50,6 +51,7 @@ impl Workload {
             pending,
             resubmit_interval_us,
             certified,
+            deferred_payments: DeferredPayments::default(),
             cursors,
             payloads,
             timings,
@@ -88,6 +90,7 @@ impl Workload {
             instructions.extend(id.as_u128().is_multiple_of(2).then_some(key));
             payloads.extend(payload);
         }
+        self.deferred_payments.extend_bundle(debtor, &mut instructions);
         let encoded = self.sign_bundle(debtor, instructions, &payloads);
         let (submitted_at_us, resubmit_at_us) = (None, now_us);
         self.pending.push(PendingBundle { encoded, payloads, submitted_at_us, resubmit_at_us });
@@ -166,7 +169,7 @@ impl Workload {
     pub fn add_block(&mut self, now_us: u64, block: &ExecutedBlock) -> Result<(), Violation> {
         for (position, entry) in (0..).zip(&block.entries) {
             let cursor = Cursor { height: block.header.height, position };
-            if self.cursors.insert((entry.debtor, entry.instruction.id), cursor).is_some() {
+            if self.cursors.insert(entry.get_key(), cursor).is_some() {
                 return Err(Violation::DuplicateTransfer(entry.debtor, entry.instruction.id));
             }
         }
@@ -175,9 +178,10 @@ impl Workload {
                 let payment = self.cursors.get(&(entry.debtor, payment_id));
                 let payment = payment.filter(|cursor| cursor.height == block.header.height);
                 let outcome = payment.map(|cursor| block.entries[cursor.position as usize].outcome);
-                assert_eq!(outcome, Some(Outcome::Settled), "the payment of {entry:?}");
+                assert!(outcome.is_some_and(Outcome::takes_keys), "the payment of {entry:?}");
             }
         }
+        self.deferred_payments.add_block(block);
         let bundles = block.bundles.iter().filter(|bundle| !bundle.positions.is_empty());
         let located = bundles.filter_map(|bundle| block.locate_payload(bundle.positions.start));
         self.payloads.extend(located.map(|(commitment, _)| commitment));

@@ -56,7 +56,14 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<Exit> {
 /// Returns why `entry` is no payment's final outcome, notice or change, if so.
 fn explain_missing_payment(entry: &Entry) -> Option<String> {
     use Outcome::{Closed, Duplicate, ExcessReturn, Recorded};
+    use pelham_types::Role;
     match entry.outcome {
+        _ if entry.get_role() == Role::Answer => {
+            Some("the entry is only an answer; the payment's completion has its outcome".into())
+        }
+        _ if matches!(entry.get_role(), Role::Control | Role::Report) => {
+            Some("the entry is a control or a report".into())
+        }
         Recorded | Closed | Duplicate | ExcessReturn => Some("the entry only uses up an id".into()),
         outcome if outcome.is_final() => None,
         outcome => Some(format!("the payment is only {}", outcome.get_name())),

@@ -356,7 +356,7 @@ impl Configuration {
         let removed = self.find_reopened_account(identity);
         let member = removed.unwrap_or(AccountId(self.members.len() as u16));
         if removed.is_none() {
-            self.members.push(Account::new(identity.name.clone()));
+            self.push_account(Account::new(identity.name.clone()));
         }
         self.members[usize::from(member)].status = AccountStatus::Active;
         self.rename_member(member, identity)?;
@@ -378,13 +378,17 @@ impl Configuration {
         account.name = name;
         replace_identifier(&mut account.bic, &mut account.former_bics, bic);
         replace_identifier(&mut account.clearing_id, &mut account.former_clearing_ids, clearing_id);
+        self.name_index = Default::default();
         Ok(())
     }
 
     pub(super) fn resolve_identifier(&self, text: &str) -> Option<AccountId> {
-        find_member_by_clearing_id(self, text)
-            .or_else(|| find_member_by_bic(self, text))
-            .or_else(|| AccountId::iter_first(self.members.len()).find(|id| id.to_string() == text))
+        find_member_by_clearing_id(self, text).or_else(|| find_member_by_bic(self, text)).or_else(
+            || {
+                let id = AccountId(text.parse().ok()?);
+                (self.get_account(id).is_some() && id.to_string() == text).then_some(id)
+            },
+        )
     }
 }
 

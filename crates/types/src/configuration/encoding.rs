@@ -108,6 +108,7 @@ impl Configuration {
             encryption_keys: EncryptionKeys::new(),
             cutovers: Vec::new(),
             directory: Directory::default(),
+            name_index: Default::default(),
         })
     }
 }
@@ -133,6 +134,7 @@ impl BorshSerialize for Configuration {
             encryption_keys: _,
             cutovers: _,
             directory: _,
+            name_index: _,
         } = self;
         (network_name, height, currencies, members, operator_keys).serialize(writer)?;
         (operator_threshold, supervisor, timing, committee).serialize(writer)

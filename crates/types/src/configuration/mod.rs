@@ -10,6 +10,7 @@ mod changes;
 mod directory;
 mod encoding;
 mod key_history;
+mod name_index;
 mod new_members;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +23,7 @@ pub use self::{
     changes::{OperationContext, OperationError},
     directory::{Directory, DirectoryEntry},
     key_history::{KeyHistory, KeyRecord},
+    name_index::NameIndexCache,
 };
 use crate::{
     AccountId, Administrators, ClientKeys, CommitteeState, Currency, CurrencyCode, EncryptionKeys,
@@ -68,6 +70,9 @@ pub struct Configuration {
     /// The indirect participants.
     #[serde(default, skip_serializing_if = "Directory::is_empty")]
     pub directory: Directory,
+    /// Speeds up the search for a member by name.
+    #[serde(skip)]
+    pub name_index: NameIndexCache,
 }
 
 /// One member bank.
@@ -147,6 +152,7 @@ impl Configuration {
             encryption_keys: genesis.encryption_keys.clone(),
             cutovers: Vec::new(),
             directory: Directory::default(),
+            name_index: NameIndexCache::default(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Members as users and their systems name them: by BIC, clearing id or index.
 
 use super::is_digits;
-use crate::{Account, AccountId, Configuration};
+use crate::{AccountId, Configuration};
 
 /// Marks a number as an index, for a member whose bare index is ambiguous.
 const INDEX_PREFIX: &str = "index:";
@@ -44,13 +44,8 @@ pub fn parse_member(configuration: &Configuration, text: &str) -> Result<Account
         return Err(MemberError::SharedName { text: text.into(), owner, other });
     }
     let found = by_clearing_id.or(by_other_name);
-    let is_shortened = |clearing_id: &&String| {
-        let prefix = clearing_id.strip_suffix(name);
-        prefix.is_some_and(|zeros| !zeros.is_empty() && zeros.bytes().all(|byte| byte == b'0'))
-    };
-    let shortened = configuration.iter_accounts().find_map(|(index, member)| {
-        member.iter_clearing_ids().find(is_shortened).filter(|_| found != Some(index))
-    });
+    let mut padded_ids = configuration.get_name_index().iter_padded_ids(name);
+    let shortened = padded_ids.find(|(member, _)| found != Some(*member)).map(|(_, id)| id);
     match shortened.filter(|_| is_digits(name)) {
         Some(id) => Err(MemberError::Ambiguous { text: text.into(), clearing_id: id.clone() }),
         None => found.ok_or_else(|| MemberError::Unknown { text: text.into(), member_count }),
@@ -60,16 +55,7 @@ pub fn parse_member(configuration: &Configuration, text: &str) -> Result<Account
 /// Returns the member with `bic`. A branch's BIC names its institution, unless that branch is
 /// itself a member.
 pub fn find_member_by_bic(configuration: &Configuration, bic: &str) -> Option<AccountId> {
-    let find_branch = |institution: &str, branch: &str| {
-        find_account(configuration, |member| {
-            member.iter_bics().any(|known| {
-                let known = split_bic(known);
-                known.0.eq_ignore_ascii_case(institution) && known.1.eq_ignore_ascii_case(branch)
-            })
-        })
-    };
-    let (institution, branch) = split_bic(bic);
-    find_branch(institution, branch).or_else(|| find_branch(institution, "XXX"))
+    configuration.get_name_index().find_bic(bic)
 }
 
 /// Returns the member whose clearing id is exactly `clearing_id`, ignoring letter case.
@@ -77,22 +63,7 @@ pub fn find_member_by_clearing_id(
     configuration: &Configuration,
     clearing_id: &str,
 ) -> Option<AccountId> {
-    find_account(configuration, |member| {
-        member.iter_clearing_ids().any(|known| known.eq_ignore_ascii_case(clearing_id))
-    })
-}
-
-/// Returns the institution and the branch code, which is `XXX` for the primary office.
-fn split_bic(bic: &str) -> (&str, &str) {
-    let has_branch = bic.len() == 11 && bic.bytes().all(|byte| byte.is_ascii_alphanumeric());
-    if has_branch { bic.split_at(8) } else { (bic, "XXX") }
-}
-
-fn find_account(
-    configuration: &Configuration,
-    is_match: impl Fn(&Account) -> bool,
-) -> Option<AccountId> {
-    configuration.iter_accounts().find(|(_, account)| is_match(account)).map(|(id, _)| id)
+    configuration.get_name_index().find_clearing_id(clearing_id)
 }
 
 #[cfg(test)]

@@ -8,3 +8,4 @@ mod instructions;
 mod operations;
 mod registration;
 mod rule_version;
+mod scheme_operations;

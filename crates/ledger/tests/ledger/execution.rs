@@ -1,86 +1,16 @@
-//! The ledger's rules, by example and against a naive model.
+//! Immediate payments and headers, by example and against a naive model.
 
-#![allow(clippy::unwrap_used, reason = "test helpers")]
+use std::collections::BTreeSet;
 
-use std::{collections::BTreeSet, sync::LazyLock};
-
-use pelham_crypto::{hash_bytes, merkle::MerkleTree, ring::Tag, signature::Signature};
-use pelham_ledger::{Execution, ExecutionError, IdChain, Ledger, MemoryIndex, UpgradeRequired};
+use pelham_crypto::{hash_bytes, merkle::MerkleTree, ring::Tag};
+use pelham_ledger::{Execution, ExecutionError, IdChain, Ledger, UpgradeRequired};
 use pelham_types::{
-    AccountActivity, AccountId, Batch, BatchName, BlockVersion, Bundle, CertifiedBalances,
-    ClockReading, CloseReason, CurrencyCode, Digest, Entry, FaultBounds, FullBlock, Instruction,
-    Kind, Network, OPERATOR, Outcome, Outcome::*, TransferId, ValidatorIndex,
-    development::DevelopmentNetwork, wire,
+    AccountActivity, AccountId, BlockVersion, Bundle, CertifiedBalances, CloseReason, CurrencyCode,
+    Digest, Entry, FullBlock, Instruction, Kind, OPERATOR, Outcome, Outcome::*, TransferId, wire,
 };
 use proptest::prelude::*;
-use rand::SeedableRng;
 
-const EUR: CurrencyCode = CurrencyCode(*b"EUR");
-const MEMBER_COUNT: u16 = 6;
-
-static NETWORK: LazyLock<Network> = LazyLock::new(|| {
-    let bounds = FaultBounds::from_validator_count(MEMBER_COUNT.into()).unwrap();
-    let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
-    Network::new(DevelopmentNetwork::generate(bounds, rng).genesis).unwrap()
-});
-
-struct Fixture {
-    ledger: Ledger,
-    index: MemoryIndex,
-    block_version: BlockVersion,
-}
-
-impl Fixture {
-    fn new() -> Self {
-        Self {
-            ledger: Ledger::new(&NETWORK),
-            index: MemoryIndex::default(),
-            block_version: BlockVersion::CURRENT,
-        }
-    }
-
-    fn execute_block(&mut self, time_ms: u64, bundles: &[Bundle]) -> Execution {
-        let parent = self.ledger.get_last_block();
-        let mut block = FullBlock::new(MEMBER_COUNT.into(), parent, Tag([0; 32]), vec![]);
-        block.block.timestamp_ms =
-            if self.block_version < BlockVersion::V4 { time_ms } else { u64::MAX };
-        block.block.batches_digest = self.block_version.hash_batches(&[]);
-        let clock = Some(ClockReading {
-            unix_ms: time_ms,
-            reset_height: self.ledger.get_time().reset_height,
-        });
-        let build_batch = |author| Batch {
-            name: BatchName { round: parent.round, author },
-            clock,
-            bundles: if author == ValidatorIndex(0) { bundles.to_vec() } else { Vec::new() },
-        };
-        let batches = Vec::from_iter(NETWORK.bounds.iter_members().map(build_batch));
-        self.ledger.execute_block(&block, batches.iter(), &mut self.index).unwrap()
-    }
-
-    fn get_euro_balances(&self) -> Vec<i64> {
-        self.ledger.get_balances().iter_members().map(|balances| balances[0]).collect()
-    }
-}
-
-/// Returns a bundle of one transfer that expires at 1000 ms.
-fn build_bundle(id: u128, debtor: AccountId, creditor: AccountId, amount: i64) -> Bundle {
-    let instructions =
-        vec![Instruction::new(TransferId::from_u128(id), creditor, EUR, amount, b"")];
-    let (chunk_root, signature) = (Digest::ZERO, Signature([0; 64]));
-    Bundle {
-        debtor,
-        submitted_at_ms: Some(0),
-        expires_at_ms: 1000,
-        instructions,
-        envelope_lengths: Vec::new(),
-        chunk_root,
-        data_chunk_count: None,
-        signature,
-        authority: None,
-        recipients: None,
-    }
-}
+use crate::{EUR, Fixture, MEMBER_COUNT, NETWORK, build_bundle};
 
 fn convert_to_legacy(mut bundle: Bundle) -> Bundle {
     bundle.instructions.iter_mut().for_each(|instruction| *instruction = instruction.to_legacy());
@@ -172,7 +102,10 @@ fn headers_have_version_2_from_the_first_version_2_block_on() {
 #[test]
 fn a_version_2_header_commits_to_every_byte_of_the_ledger() {
     let mut fixture = Fixture::new();
-    let bundles = Vec::from_iter((0..300).map(|id| build_bundle(id, OPERATOR, AccountId(1), 5)));
+    let mut bundles =
+        Vec::from_iter((0..300).map(|id| build_bundle(id, OPERATOR, AccountId(1), 5)));
+    bundles.push(build_bundle(0, AccountId(1), AccountId(2), 5));
+    bundles[300].instructions[0].kind = Kind::Reservation { deadline_ms: 9 };
     let header = fixture.execute_block(0, &bundles).header;
     let verify_bytes = |bytes: &[u8]| {
         borsh::from_slice::<Ledger>(bytes).ok().and_then(|ledger| ledger.verify_snapshot(&NETWORK))

@@ -1,0 +1,190 @@
+//! Liquidity, caps and the budgets of one block, at their real sizes.
+
+use std::collections::BTreeMap;
+
+use pelham_ledger::{MAX_BLOCK_EXPIRIES, MAX_OFFSETTING_STEPS, OFFSETTING_STEPS_PER_MS};
+use pelham_types::{
+    AccountId, Bundle, Control, Entry, Instruction, Kind, OPERATOR, Outcome, TransferId,
+    client_protocol::Cursor,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{EUR, Fixture, MEMBER_COUNT, build_bundle};
+
+const START_MS: u64 = 1_000_000;
+const QUEUED: Kind = Kind::QueuedTransfer { deadline_ms: START_MS + 86_400_000, is_urgent: false };
+const RESERVED: Kind = Kind::Reservation { deadline_ms: START_MS + 10_000 };
+
+/// A ledger whose payments get consecutive ids.
+struct Banks {
+    fixture: Fixture,
+    time_ms: u64,
+    bundles: Vec<Bundle>,
+    last_id: u128,
+}
+
+impl Banks {
+    fn new() -> Self {
+        Self { fixture: Fixture::new(), time_ms: START_MS, bundles: Vec::new(), last_id: 0 }
+    }
+
+    fn add_instruction(&mut self, debtor: u16, instruction: Instruction) {
+        self.last_id += 1;
+        let instructions =
+            vec![Instruction { id: TransferId::from_u128(self.last_id), ..instruction }];
+        let template = build_bundle(0, AccountId(debtor), OPERATOR, 0);
+        self.bundles.push(Bundle { expires_at_ms: u64::MAX, instructions, ..template });
+    }
+
+    fn add_payment(&mut self, kind: Kind, debtor: u16, creditor: u16, amount: i64) {
+        let payment = Instruction::new(TransferId::nil(), AccountId(creditor), EUR, amount, &[]);
+        self.add_instruction(debtor, Instruction { kind, ..payment });
+    }
+
+    /// Executes the added instructions after `elapsed_ms`.
+    fn execute_block(&mut self, elapsed_ms: u64) -> Vec<Entry> {
+        self.time_ms += elapsed_ms;
+        self.fixture.execute_block(self.time_ms, &std::mem::take(&mut self.bundles)).entries
+    }
+
+    /// Makes `debtor` send payments of `kind` to each other bank in turn, until all are refused.
+    fn fill_cap(&mut self, kind: Kind, debtor: u16, amount: i64) {
+        for index in 0..140_000 {
+            let creditor = (debtor + 1 + (index % 11) as u16) % MEMBER_COUNT;
+            self.add_payment(kind, debtor, creditor, amount);
+        }
+        let entries = self.execute_block(0);
+        assert!(count_outcome(&entries, Outcome::TooManyOpenPayments) > 11);
+    }
+}
+
+fn count_outcome(entries: &[Entry], outcome: Outcome) -> usize {
+    entries.iter().filter(|entry| entry.outcome == outcome).count()
+}
+
+#[test]
+fn cycles_clear_within_one_pause_although_two_banks_fill_their_queues() {
+    let mut banks = Banks::new();
+    [10, 11].into_iter().for_each(|debtor| banks.fill_cap(QUEUED, debtor, i64::MAX));
+    let max_pause_ms = MAX_OFFSETTING_STEPS / OFFSETTING_STEPS_PER_MS;
+    for length in 2..=10 {
+        (0..length).for_each(|bank| banks.add_payment(QUEUED, bank, (bank + 1) % length, 100));
+        assert_eq!(count_outcome(&banks.execute_block(1), Outcome::Queued), usize::from(length));
+        let entries = banks.execute_block(max_pause_ms);
+        assert_eq!(count_outcome(&entries, Outcome::Settled), usize::from(length));
+    }
+}
+
+#[test]
+fn one_run_settles_at_most_its_steps_and_shares_them_equally() {
+    let mut banks = Banks::new();
+    for index in 0..2 * MAX_OFFSETTING_STEPS {
+        banks.add_payment(QUEUED, index as u16 % 4, 4 + (index / 4 % 8) as u16, 1);
+    }
+    banks.add_payment(QUEUED, 4, 5, 1_000_000);
+    (0..5).for_each(|bank| banks.add_payment(Kind::Transfer, OPERATOR.0, bank, 1_000_000));
+    let entries = banks.execute_block(0);
+    let settled_counts = [0, 1, 2, 3, 4].map(|bank| {
+        entries.iter().filter(|x| x.debtor.0 == bank && x.outcome == Outcome::Settled).count()
+            as u64
+    });
+    let share = (MAX_OFFSETTING_STEPS - 1) / 4;
+    assert_eq!(settled_counts, [share, share, share, share, 1]);
+    assert_eq!(banks.execute_block(100), [], "the pause has not ended");
+    assert_eq!(banks.execute_block(500).len() as u64, MAX_OFFSETTING_STEPS);
+}
+
+/// Returns the fraction of the value that settles, if each bank has its net debit and 1% of its outflow.
+fn simulate_day(seed: u64, payment_count: usize, kind: Kind) -> f64 {
+    let (mut banks, rng) = (Banks::new(), &mut ChaCha8Rng::seed_from_u64(seed));
+    let draw_payment = |_| {
+        let debtor = rng.random_range(0..MEMBER_COUNT);
+        let normal = (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0;
+        (
+            debtor,
+            (debtor + rng.random_range(1..MEMBER_COUNT)) % MEMBER_COUNT,
+            (13.0 + 2.0 * normal).exp() as i64 + 1,
+        )
+    };
+    let payments = Vec::from_iter((0..payment_count).map(draw_payment));
+    for bank in 0..MEMBER_COUNT {
+        let outflow: i64 = payments.iter().filter(|x| x.0 == bank).map(|x| x.2).sum();
+        let inflow: i64 = payments.iter().filter(|x| x.1 == bank).map(|x| x.2).sum();
+        banks.add_payment(
+            Kind::Transfer,
+            OPERATOR.0,
+            bank,
+            (outflow - inflow).max(0) + outflow / 100,
+        );
+    }
+    let mut entries = Vec::new();
+    for block in payments.chunks(payment_count / 100) {
+        block.iter().for_each(|&(debtor, creditor, amount)| {
+            banks.add_payment(kind, debtor, creditor, amount)
+        });
+        entries.extend(banks.execute_block(100));
+    }
+    entries.extend(banks.execute_block(1000));
+    let settled = entries.iter().filter(|x| x.debtor != OPERATOR && x.outcome == Outcome::Settled);
+    settled.map(|x| x.instruction.amount).sum::<i64>() as f64
+        / payments.iter().map(|x| x.2).sum::<i64>() as f64
+}
+
+#[test]
+fn net_debit_and_one_percent_settle_a_whole_day() {
+    for (seed, payment_count) in [(1, 1200), (2, 1200), (3, 1200), (4, 30_000)] {
+        let immediate_fraction = simulate_day(seed, payment_count, Kind::Transfer);
+        println!("{payment_count} immediate payments settle {immediate_fraction:.3} of the value");
+        assert!(immediate_fraction < 0.99);
+        assert_eq!(simulate_day(seed, payment_count, QUEUED), 1.0, "seed {seed}");
+    }
+}
+
+#[test]
+fn silent_creditor_and_full_debtors_block_no_other_payment() {
+    let mut banks = Banks::new();
+    (0..MEMBER_COUNT).for_each(|bank| banks.add_payment(Kind::Transfer, OPERATOR.0, bank, 1 << 30));
+    (7..MEMBER_COUNT).for_each(|debtor| banks.fill_cap(RESERVED, debtor, 1));
+    (0..60_000).for_each(|_| banks.add_payment(RESERVED, 0, 1, 1));
+    (0..20_000).for_each(|_| banks.add_payment(RESERVED, 0, 2, 1));
+    let entries = banks.execute_block(0);
+    assert_eq!(count_outcome(&entries[..60_000], Outcome::Reserved), (1usize << 17).div_ceil(3));
+    assert_eq!(count_outcome(&entries[60_000..], Outcome::Reserved), 20_000);
+    let open_count = banks.fixture.ledger.count_open_payments() as usize;
+    assert!(open_count > 600_000);
+
+    // A payment whose expiry waits for a later block can no longer be accepted.
+    let cursor = Cursor { height: banks.fixture.ledger.get_last_block().round, position: 79_999 };
+    assert_eq!(banks.execute_block(10_000), []);
+    banks.add_instruction(2, Instruction::new_accept(&entries[79_999], cursor));
+    let entries = banks.execute_block(1);
+    assert_eq!((entries[0].outcome, entries.len()), (Outcome::NotOpen, 1 + MAX_BLOCK_EXPIRIES));
+    let block_count = open_count.div_ceil(MAX_BLOCK_EXPIRIES) - 1;
+    let later_count: usize =
+        (0..block_count).map(|_| count_outcome(&banks.execute_block(0), Outcome::Expired)).sum();
+    assert_eq!(MAX_BLOCK_EXPIRIES + later_count, open_count);
+    assert!(banks.fixture.ledger.has_consistent_reservations());
+}
+
+#[test]
+fn no_interval_of_a_window_has_a_net_outflow_above_the_limit() {
+    let (mut banks, rng) = (Banks::new(), &mut ChaCha8Rng::seed_from_u64(1));
+    (0..2).for_each(|bank| banks.add_payment(Kind::Transfer, OPERATOR.0, bank, 1 << 30));
+    let control = Control::OutflowLimit { window_ms: 1000 };
+    banks.add_instruction(0, Instruction::new_limit(TransferId::nil(), control, None, EUR, 500));
+    let mut outflows = BTreeMap::new();
+    for index in 0..2000 {
+        let debtor = u16::from(rng.random_ratio(1, 4));
+        banks.add_payment(Kind::Transfer, debtor, 1 - debtor, rng.random_range(1..200));
+        let entry = *banks.execute_block(rng.random_range(0..80)).last().unwrap();
+        let outflow =
+            entry.get_postings().filter(|x| x.account.0 == 0).map(|x| -x.amount).sum::<i64>();
+        outflows.insert((banks.time_ms, index), outflow);
+    }
+    let find_peak = |&(start_ms, index): &(u64, i32)| {
+        let window = outflows.range((start_ms, index)..=(start_ms + 1000, i32::MAX));
+        window.scan(0, |sum, (_, outflow)| Some(*sum + outflow).inspect(|next| *sum = *next)).max()
+    };
+    assert_eq!(outflows.keys().filter_map(find_peak).max(), Some(500));
+}
