@@ -30,7 +30,7 @@ use crate::{blocking_signer::BlockingSigner, stream::Protocol};
 pub type PublicKey = [u8; 32];
 
 /// The DER bytes that precede an Ed25519 seed in PKCS #8 (RFC 8410).
-const PRIVATE_KEY_PREFIX: &[u8] =
+pub(crate) const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER bytes that precede an Ed25519 public key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
