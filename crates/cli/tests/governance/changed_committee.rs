@@ -117,10 +117,8 @@ fn added_validator_reports_the_versions_of_its_peers() {
     }
 }
 
-/// See `journal/reduced-committee-reads.md`.
 #[test]
-#[should_panic(expected = "a quorum of 3 serves no client")]
-fn known_issue_bare_quorum_of_a_reduced_committee_may_serve_no_client() {
+fn bare_quorum_of_a_reduced_committee_serves_clients_and_fewer_validators_do_not() {
     let mut test = TestCluster::start_with_bounds(FaultBounds::new(7, 0, 3).unwrap());
     test.apply_change("committee change --remove 5 --remove 6 --silenced-count 1");
     test.wait_for_epoch(0..5, 1);
@@ -128,4 +126,9 @@ fn known_issue_bare_quorum_of_a_reduced_committee_may_serve_no_client() {
     assert_eq!(fetch_status(&test, 0)["quorum"], 3);
     let result = test.run_as(0, "balance");
     assert_eq!(result.exit_code, Some(0), "a quorum of 3 serves no client");
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
+    std::fs::write(test.get_path("a.csv"), "id,creditor,amount,currency\nPAY-A,1,1,EUR\n").unwrap();
+    test.run_as(0, "submit a.csv").expect_exit(0);
+    test.kill_validators([2]);
+    test.run_as(0, "balance --timeout 3").expect_exit(3);
 }

@@ -150,14 +150,25 @@ impl Reader {
 
     /// Returns [`count_poll_claims`] for the known committee.
     fn get_poll_claim_count(&self) -> usize {
-        count_poll_claims(self.endpoint.network.bounds, self.count_vacancies())
+        self.limit_to_quorum(count_poll_claims(
+            self.endpoint.network.bounds,
+            self.count_vacancies(),
+        ))
+    }
+
+    /// Lowers `claim_count`, which follows from the genesis, to the quorum of the known committee.
+    /// That many include an honest signer of each of its certificates, also of its handover.
+    fn limit_to_quorum(&self, claim_count: usize) -> usize {
+        claim_count
+            .min(self.endpoint.get_configuration().committee.epoch.validator_set.quorum.into())
     }
 
     /// Returns whether the known committee is *tight*: stale validators can be as many as a poll's
     /// claims. Only a strict poll then reveals a handover, because a signer of the handover is among them.
     fn is_committee_tight(&self) -> bool {
         let (bounds, vacant_count) = (self.endpoint.network.bounds, self.count_vacancies());
-        count_poll_claims(bounds, vacant_count) <= count_stale_validators(bounds, vacant_count)
+        self.limit_to_quorum(count_poll_claims(bounds, vacant_count))
+            <= count_stale_validators(bounds, vacant_count)
     }
 
     fn count_vacancies(&self) -> usize {

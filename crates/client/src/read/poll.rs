@@ -191,7 +191,8 @@ impl Reader {
         let required_count = self.get_poll_claim_count();
         // That many include an honest signer of every certificate, and q always suffice.
         let signer_count = bounds.validator_count - bounds.quorum + bounds.get_weak_quorum();
-        let target_count = required_count.max(if is_strict { signer_count } else { 0 });
+        let target_count =
+            required_count.max(if is_strict { self.limit_to_quorum(signer_count) } else { 0 });
         let verify = |response| self.verify_header_response(response, None, 0);
         for _ in 0..required_count {
             fetch.next_answer(target_count, verify).await?;
