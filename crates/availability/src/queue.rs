@@ -123,7 +123,7 @@ impl BundleQueue {
         self.bundles.push(QueuedBundle { encoded, checked_height, weight, relative_usage });
         // A debtor's bundles keep their order.
         let own = self.bundles.iter_mut().filter(|it| it.encoded.bundle.debtor == debtor);
-        own.for_each(|it| it.relative_usage = relative_usage);
+        own.for_each(|it| it.relative_usage = it.relative_usage.min(relative_usage));
         self.bundles.sort_by_key(|it| it.relative_usage);
         self.bundles
             .truncate(self.count_leading(u32::MAX, MAX_QUEUED_BATCHES * self.max_batch_weight));
@@ -183,6 +183,9 @@ impl BundleQueue {
             }
             encoded
         };
-        self.bundles.drain(..count).map(retain_bundle).collect()
+        let batch = self.bundles.drain(..count).map(retain_bundle).collect();
+        // Otherwise lighter debtors could displace an admitted bundle from every batch.
+        self.bundles.iter_mut().for_each(|it| it.relative_usage /= 2);
+        batch
     }
 }

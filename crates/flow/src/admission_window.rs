@@ -21,6 +21,8 @@ pub struct AdmissionWindow {
     now_ms: u64,
     /// The highest block that `block_entry_count` includes.
     height: Height,
+    /// Until this time, gateways have proved that the network has no spare capacity.
+    full_until_ms: u64,
     // These sums decay with `MEMORY_MS`.
     answered_count: f64,
     latency_sum_ms: f64,
@@ -28,6 +30,8 @@ pub struct AdmissionWindow {
     block_entry_count: f64,
     /// The time for which there have been results.
     active_ms: f64,
+    /// The most transfers that the client's share can justify, as of its last results.
+    max_rated_count: f64,
 }
 
 impl AdmissionWindow {
@@ -63,23 +67,33 @@ impl AdmissionWindow {
         }
         self.answered_count += transfer_count as f64;
         self.latency_sum_ms += transfer_count as f64 * latency_ms as f64;
+        self.max_rated_count = MAX_RATED_LATENCY_FACTOR * self.count_within_target(MEMORY_MS / 4.0);
+    }
+
+    /// Records that much of the client's load finds no gateway with room.
+    pub fn record_refusals(&mut self) {
+        self.full_until_ms = self.now_ms + self.target_latency_ms as u64;
     }
 
     /// Returns the most transfers that should be unanswered.
     pub fn get_size(&self) -> u64 {
-        let target_ms = self.target_latency_ms;
-        // The first results of a load stand for about one round, which may be as long as the target.
-        let count_within_target = |min_active_ms: f64| {
-            self.answered_count * target_ms / self.active_ms.max(min_active_ms)
-        };
         let latency_ms = self.latency_sum_ms / (self.answered_count + 1.0);
-        let measured_count = count_within_target(latency_ms.clamp(MEMORY_MS / 4.0, MEMORY_MS));
+        let measured_count = self.count_within_target(latency_ms.clamp(MEMORY_MS / 4.0, MEMORY_MS));
+        if self.now_ms < self.full_until_ms {
+            return (measured_count + MIN_WINDOW_TRANSFERS) as u64;
+        }
         // An attack raises the latency too, and a smaller window would not lower it again.
         let share = (self.own_entry_count / self.block_entry_count.max(1.0)).min(1.0);
-        let rated_count = (share * RATED_PENDING_TRANSFERS)
-            .min(MAX_RATED_LATENCY_FACTOR * count_within_target(MEMORY_MS / 4.0));
-        let burst_count = BURST_TRANSFERS * (1.8 - 2.0 * latency_ms / target_ms).clamp(0.0, 1.0);
-        (measured_count.max(rated_count) + burst_count + MIN_WINDOW_TRANSFERS) as u64
+        let rated_count = (share * RATED_PENDING_TRANSFERS).min(self.max_rated_count);
+        let burst_count =
+            BURST_TRANSFERS * (1.8 - 2.0 * latency_ms / self.target_latency_ms).clamp(0.0, 1.0);
+        (measured_count.max(rated_count).max(burst_count) + MIN_WINDOW_TRANSFERS) as u64
+    }
+
+    /// Returns the results per target latency. The first ones of a load arrive together, and stand
+    /// for `min_active_ms`.
+    fn count_within_target(&self, min_active_ms: f64) -> f64 {
+        self.answered_count * self.target_latency_ms / self.active_ms.max(min_active_ms)
     }
 }
 

@@ -83,10 +83,10 @@ pub(crate) const BURST_TRANSFERS: f64 = 16_384.0;
 /// Every client may have this many more, which moves the clients' windows toward equal sizes.
 pub(crate) const MIN_WINDOW_TRANSFERS: f64 = 128.0;
 
-/// Returns the mean latency of an overloaded client: 22 steps, where a healthy transfer takes about 8.
+/// Returns the mean latency of an overloaded client: 16 steps, where a healthy transfer takes about 8.
 /// The slowest take up to half as long again.
 pub fn get_target_latency_ms(timing: pelham_types::Timing) -> u64 {
-    (22 * (timing.tick_ms + timing.round_trip_ms / 2)).max(1200)
+    (16 * (timing.tick_ms + timing.round_trip_ms / 2)).max(1200)
 }
 
 /// Returns the weight of bundles without a gateway at which a client takes no more transfers: an

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use pelham_types::{AccountId, Bundle, Digest, FaultBounds, Kind, Round, Timing};
+use pelham_types::{AccountId, BatchName, Bundle, FaultBounds, Kind, Round, Timing};
 
 use crate::{
     Rate, TokenBucket,
@@ -179,16 +179,16 @@ impl DebtorLimit {
         self.window.record_queued(debtor, load.cost);
     }
 
-    /// Records the first copy of the bundle `digest` in any validator's batch. Any validator can make more.
+    /// Records the first copy of a bundle, which is in `batch`. Any validator can make more.
     pub fn record_stored(
         &mut self,
         now_us: u64,
         debtor: AccountId,
-        digest: Digest,
+        batch: BatchName,
         load: BundleLoad,
     ) {
         self.advance_time(now_us);
-        self.window.record_stored(digest, load.cost);
+        self.window.record_stored(batch, load.cost);
         let Debtor { rate_limit, bucket, recent_weight, .. } =
             self.debtors.entry(debtor).or_default();
         *recent_weight += f64::from(load.weight);
@@ -212,9 +212,13 @@ impl DebtorLimit {
         }
     }
 
-    /// Records that a certified block has `debtor`'s bundle `digest`, of which `settled_weight` has settled.
-    pub fn record_certified(&mut self, debtor: AccountId, digest: &Digest, settled_weight: f64) {
-        self.window.record_certified(digest);
+    /// Records that a certified block includes `batch`.
+    pub fn record_certified(&mut self, batch: BatchName) {
+        self.window.record_certified(batch);
+    }
+
+    /// Records that `settled_weight` of `debtor`'s transfers has settled, through any gateway.
+    pub fn record_settled(&mut self, debtor: AccountId, settled_weight: f64) {
         let weight =
             settled_weight / (self.total_recent_weight / MAX_HISTORY_WEIGHT_PER_SECOND).max(1.0);
         self.debtors.entry(debtor).or_default().settled_weight += weight;

@@ -4,13 +4,13 @@
 //! uncertified cost must stay below what the network certifies within a fixed time, which needs no
 //! knowledge of the validators' speed before a flood begins.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
-use pelham_types::{AccountId, Digest, FaultBounds, Round, Timing};
+use pelham_types::{AccountId, BatchName, FaultBounds, Round, Timing};
 
 use crate::config::{DEFAULT_DEBTOR_RATE, MIN_ROUND_MS, WINDOW_ROUNDS};
 
-/// A stored bundle leaves the window after this many rounds, because no block may ever include it.
+/// A stored batch leaves the window after this many rounds, because no block may ever include it.
 pub(crate) const MAX_PENDING_ROUNDS: Round = 16;
 /// The rounds until the bundles that gateways have queued are stored.
 const QUEUING_ROUNDS: Round = 2;
@@ -23,8 +23,8 @@ pub(crate) struct NetworkWindow {
     /// What f + 1 debtors can send within their rates. A smaller window would stop no flood of f.
     min_cost_per_second: f64,
     round: Round,
-    /// The round of storage and the cost of each uncertified bundle, and the sum of the costs.
-    pending: HashMap<Digest, (Round, u64)>,
+    /// The round of storage and the cost of the first copies in each uncertified batch, and the sum of the costs.
+    pending: BTreeMap<BatchName, (Round, u64)>,
     pending_cost: u64,
     /// This gateway's latest bundles.
     queued: VecDeque<(Round, AccountId, u64)>,
@@ -55,13 +55,13 @@ impl NetworkWindow {
         self.queued.push_back((self.round, debtor, cost));
     }
 
-    pub fn record_stored(&mut self, digest: Digest, cost: u64) {
-        let replaced = self.pending.insert(digest, (self.round, cost));
-        self.pending_cost = self.pending_cost + cost - replaced.map_or(0, |(_, cost)| cost);
+    pub fn record_stored(&mut self, batch: BatchName, cost: u64) {
+        self.pending.entry(batch).or_insert((self.round, 0)).1 += cost;
+        self.pending_cost += cost;
     }
 
-    pub fn record_certified(&mut self, digest: &Digest) {
-        if let Some((_, cost)) = self.pending.remove(digest) {
+    pub fn record_certified(&mut self, batch: BatchName) {
+        if let Some((_, cost)) = self.pending.remove(&batch) {
             self.pending_cost -= cost;
             self.cost_per_second += cost as f64;
         }

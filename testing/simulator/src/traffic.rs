@@ -98,6 +98,8 @@ pub struct TrafficReport {
     pub final_max_ms: u64,
     /// The transfers that a client refused during a [`Surge`].
     pub shed_count: u64,
+    /// The lowest rate of results in any 5 s of a [`Surge`], after its first second.
+    pub min_surge_per_second: u64,
     /// The highest 99th percentile of one bank.
     pub worst_bank_p99_ms: u64,
     /// The lowest number of results in any 5 s of the load, as a percentage of the offered load.

@@ -65,6 +65,9 @@ struct Gateway {
     submit_count: u64,
     /// A moving average over the bundles that it awaited: whether it asked for a timely one.
     false_request_rate: f64,
+    /// The most unacknowledged uploads: 1 after a refusal, and one more for each acknowledgement. So a
+    /// client that all gateways refuse does not upload its backlog again and again.
+    max_upload_count: usize,
     /// The refusals since the last delivery, counting one for each pause.
     refusal_count: u32,
     paused_until_ms: u64,
@@ -99,6 +102,7 @@ impl GatewayPool {
             upload_times_ms: BTreeMap::new(),
             submit_count: 0,
             false_request_rate: 0.0,
+            max_upload_count: usize::MAX,
             refusal_count: 0,
             paused_until_ms: 0,
             submit_sequence: 0,
@@ -153,7 +157,9 @@ impl GatewayPool {
     }
 
     pub fn handle_ack(&mut self, now_ms: u64, index: ValidatorIndex) {
-        if let Some((_, sent_at_ms)) = self.get_gateway_mut(index).upload_times_ms.pop_first() {
+        let gateway = self.get_gateway_mut(index);
+        if let Some((_, sent_at_ms)) = gateway.upload_times_ms.pop_first() {
+            gateway.max_upload_count = gateway.max_upload_count.saturating_add(1);
             approach_median(&mut self.median_ack_delay_ms, now_ms - sent_at_ms);
         }
     }
@@ -166,6 +172,7 @@ impl GatewayPool {
     pub fn handle_refusal(&mut self, now_ms: u64, index: ValidatorIndex, retry_after_ms: u64) {
         let pause_ms = retry_after_ms.min(MAX_PAUSE_MS).max(self.timing.get_round_ms());
         let gateway = self.get_gateway_mut(index);
+        gateway.max_upload_count = 1;
         if now_ms >= gateway.paused_until_ms {
             gateway.paused_until_ms = now_ms + (pause_ms << gateway.refusal_count);
             gateway.refusal_count = MAX_DOUBLINGS.min(gateway.refusal_count + 1);
@@ -363,13 +370,11 @@ impl GatewayPool {
         others.min_by_key(|&index| self.get_gateway(index).await_sequence)
     }
 
-    /// A gateway that has refused a bundle gets one at a time after its pause, until it delivers one.
-    /// So a client that all gateways refuse does not upload its backlog again and again.
     fn iter_usable(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.responsive.iter().copied().filter(|&index| {
             let gateway = self.get_gateway(index);
             self.now_ms >= gateway.paused_until_ms
-                && (gateway.refusal_count == 0 || gateway.upload_times_ms.is_empty())
+                && gateway.upload_times_ms.len() < gateway.max_upload_count
         })
     }
 }

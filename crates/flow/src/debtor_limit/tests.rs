@@ -1,5 +1,5 @@
 use pelham_types::{
-    CurrencyCode, Instruction, Network, TransferId, client_protocol::Cursor,
+    CurrencyCode, Instruction, Network, TransferId, ValidatorIndex, client_protocol::Cursor,
     development::DevelopmentNetwork,
 };
 
@@ -12,6 +12,10 @@ const FLOODER: AccountId = AccountId(1);
 fn create_limit(validator_count: usize) -> DebtorLimit {
     let bounds = FaultBounds::from_validator_count(validator_count).unwrap();
     DebtorLimit::new(bounds, Timing::from_round_trip(30))
+}
+
+fn name_batch(round: u8) -> BatchName {
+    BatchName { round: round.into(), author: ValidatorIndex(0) }
 }
 
 fn build_load(transfer_count: u64) -> BundleLoad {
@@ -45,12 +49,12 @@ fn large_bank_precedes_a_lighter_flooder_with_history_or_with_rates() {
     let is_bank_first = |prepare: fn(&mut DebtorLimit)| {
         let mut limit = create_limit(120);
         prepare(&mut limit);
-        limit.record_stored(0, BANK, Digest([0; 32]), build_load(17_000));
-        limit.record_stored(0, FLOODER, Digest([1; 32]), build_load(5000));
+        limit.record_stored(0, BANK, name_batch(0), build_load(17_000));
+        limit.record_stored(0, FLOODER, name_batch(1), build_load(5000));
         limit.get_relative_usage(BANK) < limit.get_relative_usage(FLOODER)
     };
     assert!(!is_bank_first(|_| ()));
-    assert!(is_bank_first(|x| x.record_certified(BANK, &Digest::ZERO, 100.0)));
+    assert!(is_bank_first(|x| x.record_settled(BANK, 100.0)));
     assert!(is_bank_first(
         |x| x.set_rate_limits([(BANK, Some(9000)), (FLOODER, Some(900))].into_iter())
     ));
@@ -67,7 +71,7 @@ fn create_configured_limit() -> DebtorLimit {
 #[test]
 fn debtor_beyond_its_rate_can_still_answer_incoming_payments() {
     let mut limit = create_configured_limit();
-    limit.record_stored(0, BANK, Digest::ZERO, build_load(500));
+    limit.record_stored(0, BANK, name_batch(0), build_load(500));
     assert_eq!([true, false].map(|x| limit.is_admitted(0, BANK, x)), [false, true]);
     limit.charge_credit(BANK, INITIAL_CREDIT_WEIGHT);
     assert!(!limit.is_admitted(0, BANK, false), "answers need no credit");
@@ -80,7 +84,7 @@ fn tokens_of_a_stall_pay_for_its_backlog_until_the_window_ends() {
     {
         let (mut limit, now_us) = (create_configured_limit(), backlog_at_s * 1_000_000);
         (10..=backlog_at_s).for_each(|time_s| limit.start_round(time_s * 1_000_000, time_s));
-        limit.record_stored(now_us, BANK, Digest::ZERO, build_load(transfer_count));
+        limit.record_stored(now_us, BANK, name_batch(0), build_load(transfer_count));
         assert_eq!(limit.is_admitted(now_us, BANK, true), is_admitted, "{transfer_count}");
     }
 }
@@ -91,7 +95,7 @@ fn pause_of_the_gateway_leaves_no_tokens_for_a_debtor_that_used_them_elsewhere()
     limit.start_round(now_us, 100);
     limit.record_stored_late(now_us, FLOODER, build_load(5000));
     assert!(limit.is_admitted(now_us, FLOODER, true));
-    limit.record_stored(now_us, FLOODER, Digest::ZERO, build_load(100));
+    limit.record_stored(now_us, FLOODER, name_batch(0), build_load(100));
     assert!(!limit.is_admitted(now_us, FLOODER, true));
 }
 
@@ -123,7 +127,7 @@ fn credit_limits_a_debtor_only_while_little_of_its_weight_settles() {
 fn create_full_limit() -> DebtorLimit {
     let mut limit = create_limit(6);
     limit.start_round(0, 10);
-    (0..200).for_each(|x| limit.record_stored(0, FLOODER, Digest([x; 32]), build_load(5000)));
+    (0..200).for_each(|x| limit.record_stored(0, FLOODER, name_batch(x), build_load(5000)));
     limit
 }
 
@@ -131,7 +135,7 @@ fn create_full_limit() -> DebtorLimit {
 fn full_window_refuses_only_a_debtor_above_its_rate_until_it_is_certified() {
     let mut limit = create_full_limit();
     assert!(!limit.is_admitted(0, FLOODER, true) && limit.is_admitted(0, BANK, true));
-    (0..200).for_each(|index| limit.record_certified(FLOODER, &Digest([index; 32]), 0.0));
+    (0..200).for_each(|index| limit.record_certified(name_batch(index)));
     assert!(limit.is_admitted(0, FLOODER, true));
 }
 
@@ -151,9 +155,9 @@ fn known_issue_slow_rounds_hold_a_large_debtor_to_the_default_rate() {
     for step in 0..100 {
         let now_us = 1000 * INTERVAL_MS * u64::from(step);
         limit.start_round(now_us, step.into());
-        limit.record_certified(BANK, &Digest([u8::wrapping_sub(step, 7); 32]), 0.0);
+        limit.record_certified(name_batch(u8::wrapping_sub(step, 7)));
         assert!(step < 50 || limit.is_admitted(now_us, BANK, true), "a steady load was refused");
-        limit.record_stored(now_us, BANK, Digest([step; 32]), build_load(25 * INTERVAL_MS));
+        limit.record_stored(now_us, BANK, name_batch(step), build_load(25 * INTERVAL_MS));
     }
 }
 

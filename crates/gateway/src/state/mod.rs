@@ -31,7 +31,7 @@ use pelham_types::{
 };
 use tokio::sync::Semaphore;
 
-use self::waiters::{QueuedCopy, Waiters};
+use self::waiters::{CopyStage, QueuedCopy, Waiters};
 pub use self::{
     receipts::{BlockReport, FoundEntries},
     waiters::Waiter,
@@ -189,10 +189,18 @@ impl<R: Recipient> GatewayState<R> {
     ) -> Result<(), Refusal> {
         let mut debtors = self.debtors.lock();
         if !debtors.is_admitted(1000 * now_ms, quota_id, has_transfers) {
-            let retry_after_ms = self.get_timing().get_round_ms() as u32;
-            return Err(Refusal::Overloaded { retry_after_ms });
+            return Err(self.build_overload_refusal());
         }
         self.sink.check_capacity(member, debtors.get_relative_usage(quota_id))
+    }
+
+    fn build_overload_refusal(&self) -> Refusal {
+        Refusal::Overloaded { retry_after_ms: self.get_timing().get_round_ms() as u32 }
+    }
+
+    /// Returns the credit of a bundle that the debtor could not know to be useless.
+    fn refund_credit(&self, quota_id: AccountId, weight: u32) {
+        self.debtors.lock().charge_credit(quota_id, -f64::from(weight));
     }
 
     /// Returns the configured timing with the validator's current tick.
@@ -223,7 +231,7 @@ impl<R: Recipient> GatewayState<R> {
             let found = self.find_entries(bundle.debtor, &ids)?;
             let (quota_id, load) = (recipient.get_quota_id(), BundleLoad::new(&bundle));
             if !found.is_empty() {
-                self.debtors.lock().charge_credit(quota_id, -f64::from(load.weight));
+                self.refund_credit(quota_id, load.weight);
                 return Ok(self.take_executed(digest, recipient, found));
             }
             // Another copy can also arrive during the verification, which is the costly step.
@@ -237,12 +245,19 @@ impl<R: Recipient> GatewayState<R> {
                 return Ok(Admission::Waiting);
             }
             let relative_usage = self.get_relative_usage(quota_id);
-            self.sink.submit_bundle(Arc::clone(&encoded), checked_height, relative_usage)?;
+            let copy = QueuedCopy {
+                queued_at_ms: now_ms,
+                round: self.round.load(Ordering::Relaxed),
+                quota_id,
+                charged_weight: load.weight,
+                stage: CopyStage::Queued,
+            };
+            // The lock orders the record before that of the seal.
+            let mut waiters = self.waiters.lock();
+            (self.sink.submit_bundle(Arc::clone(&encoded), checked_height, relative_usage))
+                .inspect_err(|_| self.refund_credit(quota_id, load.weight))?;
             self.debtors.lock().record_queued(quota_id, load);
-            let weight = encoded.bundle.get_weight();
-            let copy =
-                QueuedCopy { queued_at_ms: now_ms, quota_id, weight, is_sealed_first: false };
-            self.waiters.lock().record_queuing(&digest, copy);
+            waiters.record_queuing(&digest, copy);
             Ok(Admission::Queued(encoded))
         };
         queue_bundle().inspect_err(|_| _ = self.waiters.lock().remove_waiter(digest, recipient))
@@ -301,10 +316,18 @@ impl<R: Recipient> GatewayState<R> {
         Ok(Admission::Waiting)
     }
 
-    /// Records the validator's current round.
+    /// Records the validator's current round, and refuses the bundles that have waited too long for a
+    /// batch. Their clients hold the only long queue, in which the oldest bundle is served first.
     pub fn record_round(&self, now_ms: u64, round: Round) {
-        if self.round.swap(round, Ordering::Relaxed) != round {
-            self.debtors.lock().start_round(1000 * now_ms, round);
+        if self.round.swap(round, Ordering::Relaxed) == round {
+            return;
+        }
+        self.debtors.lock().start_round(1000 * now_ms, round);
+        let unsealed = self.waiters.lock().remove_unsealed(round);
+        for (copy, waiters) in unsealed {
+            self.refund_credit(copy.quota_id, copy.charged_weight);
+            let message = ServerMessage::Refused(self.build_overload_refusal());
+            waiters.iter().for_each(|waiter| waiter.recipient.send_message(&message));
         }
     }
 
@@ -313,15 +336,21 @@ impl<R: Recipient> GatewayState<R> {
         let configuration = self.store.get_configuration();
         let age_rounds = self.round.load(Ordering::Relaxed).saturating_sub(batch.id.name.round);
         let (mut waiters, mut debtors) = (self.waiters.lock(), self.debtors.lock());
+        let (name, is_own) = (batch.id.name, batch.id.name.author == self.own_index);
         for (bundle, digest) in batch.batch.bundles.iter().zip(&batch.bundle_digests) {
+            let is_first = waiters.progress.record_bundle(digest, name);
+            if is_own {
+                let stage = if is_first { CopyStage::SealedFirst } else { CopyStage::Superseded };
+                waiters.record_dequeuing(digest, stage);
+            } else if is_first && waiters.is_awaited(digest) {
+                waiters.progress.watch_bundle(digest, name);
+            }
             // Anyone can sign a bundle that names a debtor and an unknown key.
-            if waiters.progress.record_bundle(digest, batch.id.name.round)
-                && let Some(key) = configuration.get_current_signing_key(bundle)
-            {
+            if is_first && let Some(key) = configuration.get_current_signing_key(bundle) {
                 let debtor = get_quota_id(&configuration, bundle.debtor, &key);
                 let load = BundleLoad::new(bundle);
                 if age_rounds <= MAX_CHARGED_AGE_ROUNDS {
-                    debtors.record_stored(1000 * now_ms, debtor, *digest, load);
+                    debtors.record_stored(1000 * now_ms, debtor, name, load);
                 } else {
                     // A Byzantine author can give a new batch any round that a block may still include.
                     let weight = if age_rounds <= BATCH_WINDOW_ROUNDS { load.weight } else { 0 };
@@ -331,12 +360,10 @@ impl<R: Recipient> GatewayState<R> {
                         BundleLoad { weight, ..load },
                     );
                 }
-                if batch.id.name.author == self.own_index {
-                    waiters.record_first_seal(digest);
-                }
             }
         }
-        let available = waiters.progress.record_stored(now_ms, batch.id, &batch.bundle_digests);
+        let available =
+            waiters.progress.record_stored(now_ms, batch.id, !batch.bundle_digests.is_empty());
         waiters.withdraw_copies(&available);
     }
 

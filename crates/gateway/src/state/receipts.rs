@@ -14,8 +14,14 @@ use pelham_types::{
     client_protocol::{BlockEntries, Refusal, ServerMessage},
 };
 
-use super::{GatewayState, Recipient, Waiter, waiters::QueuedCopy};
+use super::{
+    GatewayState, Recipient, Waiter,
+    waiters::{CopyStage, QueuedCopy},
+};
 use crate::report_store_error;
+
+/// Shares follow from one block in this many, because that reads each of its entries.
+const SHARE_SAMPLE_BLOCKS: u64 = 8;
 
 /// What is left to do after a block's receipts have been sent.
 pub struct BlockReport<R> {
@@ -75,15 +81,17 @@ impl<R: Recipient> GatewayState<R> {
     /// Records each debtor's settled transfers in a certified `block`. Returns whether a request waits for
     /// one of its bundles.
     pub fn record_block(&self, block: &ExecutedBlock) -> bool {
-        let mut debtors = self.debtors.lock();
-        for bundle in &block.bundles {
-            let weight =
-                f64::from(bundle.get_weight()) * measure_effect(block, bundle).settled_fraction;
-            debtors.record_certified(bundle.debtor, &bundle.digest, weight);
+        let (mut waiters, mut debtors) = (self.waiters.lock(), self.debtors.lock());
+        for bundles in block.bundles.chunk_by(|x, y| x.address.batch == y.address.batch) {
+            waiters.progress.record_certified(bundles[0].address.batch.name);
+            debtors.record_certified(bundles[0].address.batch.name);
         }
-        drop(debtors);
-        let mut waiters = self.waiters.lock();
-        block.bundles.iter().for_each(|bundle| waiters.progress.record_certified(&bundle.digest));
+        if (block.header.height + u64::from(self.own_index)).is_multiple_of(SHARE_SAMPLE_BLOCKS) {
+            for bundle in &block.bundles {
+                let fraction = measure_effect(block, bundle).settled_fraction;
+                debtors.record_settled(bundle.debtor, f64::from(bundle.get_weight()) * fraction);
+            }
+        }
         block.bundles.iter().any(|bundle| waiters.is_awaited(&bundle.digest))
     }
 
@@ -114,10 +122,15 @@ impl<R: Recipient> GatewayState<R> {
     /// can rebuild a sealed bundle and have theirs executed `first`, which must cost no credit.
     fn return_credit(&self, block: &ExecutedBlock, first: &ExecutedBundle, copy: QueuedCopy) {
         let is_own = first.address.batch.name.author == self.own_index;
-        if (is_own || copy.is_sealed_first) && !first.positions.is_empty() {
+        if (is_own || copy.stage == CopyStage::SealedFirst) && !first.positions.is_empty() {
             let effect = measure_effect(block, first);
             let copy_count = block.bundles.iter().filter(|x| x.digest == first.digest).count();
-            self.debtors.lock().return_credit(copy.quota_id, copy.weight, effect, copy_count);
+            self.debtors.lock().return_credit(
+                copy.quota_id,
+                first.get_weight(),
+                effect,
+                copy_count,
+            );
         }
     }
 

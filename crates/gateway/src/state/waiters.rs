@@ -1,12 +1,13 @@
 //! The requests that wait for a bundle, by the bundle's digest.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, VecDeque},
     sync::Arc,
 };
 
+use foldhash::HashMap;
 use pelham_flow::config::get_reordering_ms;
-use pelham_types::{AccountId, Digest, Height, Timing, TransferId};
+use pelham_types::{AccountId, Digest, Height, Round, Timing, TransferId};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Recipient, progress::ProgressTracker};
@@ -16,6 +17,8 @@ use crate::BundleSink;
 const WAITER_LIFETIME_MS: u64 = 30_000;
 /// The time for which a second `Submit` of a queued bundle does not queue it again.
 const REQUEUE_DELAY_MS: u64 = 2000;
+/// A queued bundle is refused unless its batch is stored within this many rounds.
+const MAX_QUEUED_ROUNDS: Round = 8;
 
 pub(crate) struct Waiters<R> {
     sink: Arc<dyn BundleSink>,
@@ -23,6 +26,8 @@ pub(crate) struct Waiters<R> {
     /// Each `AwaitedBundle::check_at_ms` with its digest.
     checks: BTreeSet<(u64, Digest)>,
     pub progress: ProgressTracker,
+    /// The bundles that were queued in the last [`MAX_QUEUED_ROUNDS`], oldest first.
+    recently_queued: VecDeque<(Round, Digest)>,
 }
 
 pub(crate) struct AwaitedBundle<R> {
@@ -36,11 +41,20 @@ pub(crate) struct AwaitedBundle<R> {
 #[derive(Clone, Copy)]
 pub(crate) struct QueuedCopy {
     pub queued_at_ms: u64,
-    /// The id whose credit has paid for `weight`.
+    pub round: Round,
+    /// The id whose credit has paid `charged_weight`.
     pub quota_id: AccountId,
-    pub weight: u32,
-    /// Whether the gateway sealed it before it stored any other copy.
-    pub is_sealed_first: bool,
+    pub charged_weight: u32,
+    pub stage: CopyStage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CopyStage {
+    Queued,
+    /// Sealed before the gateway stored any other copy.
+    SealedFirst,
+    /// Sealed later, or withdrawn.
+    Superseded,
 }
 
 /// A `Submit` or an `Await` that has yet to be answered.
@@ -60,9 +74,9 @@ pub struct Waiter<R> {
 
 impl<R: Recipient> Waiters<R> {
     pub fn new(sink: Arc<dyn BundleSink>, timing: Timing) -> Self {
-        let (bundles, checks) = Default::default();
+        let (bundles, checks, recently_queued) = Default::default();
         let progress = ProgressTracker::new(timing);
-        Self { sink, bundles, checks, progress }
+        Self { sink, bundles, checks, progress, recently_queued }
     }
 
     pub fn get_bundle_count(&self) -> usize {
@@ -150,20 +164,44 @@ impl<R: Recipient> Waiters<R> {
     pub fn record_queuing(&mut self, digest: &Digest, copy: QueuedCopy) {
         if let Some(bundle) = self.bundles.get_mut(digest) {
             bundle.queued = Some(copy);
+            self.progress.watch_stored_bundle(digest);
+            self.recently_queued.push_back((copy.round, *digest));
         }
     }
 
-    pub fn record_first_seal(&mut self, digest: &Digest) {
+    /// Records that the gateway's copy of a bundle has left the queue. Returns whether it was there.
+    pub fn record_dequeuing(&mut self, digest: &Digest, stage: CopyStage) -> bool {
         let copy = self.bundles.get_mut(digest).and_then(|bundle| bundle.queued.as_mut());
-        copy.into_iter().for_each(|copy| copy.is_sealed_first = true);
+        copy.filter(|copy| copy.stage == CopyStage::Queued).map(|copy| copy.stage = stage).is_some()
+    }
+
+    /// Withdraws the copies that should have been sealed before `round`. Returns each with the
+    /// requests that submitted it.
+    pub fn remove_unsealed(&mut self, round: Round) -> Vec<(QueuedCopy, Vec<Waiter<R>>)> {
+        // The round also falls, at a handover.
+        let is_due =
+            |(start, _): &mut (Round, _)| !(*start..*start + MAX_QUEUED_ROUNDS).contains(&round);
+        let mut removed = Vec::new();
+        while let Some((start, digest)) = self.recently_queued.pop_front_if(is_due) {
+            let is_unsealed = |x: &mut QueuedCopy| x.round == start && x.stage == CopyStage::Queued;
+            if let Some(bundle) = self.bundles.get_mut(&digest)
+                && let Some(copy) = bundle.queued.take_if(is_unsealed)
+            {
+                self.sink.withdraw_bundle(&digest);
+                removed.push((copy, bundle.waiters.extract_if(.., |x| !x.is_standby).collect()));
+            }
+        }
+        removed
     }
 
     /// Withdraws this gateway's copies of the bundles `digests`, which are available. A copy that is
     /// only stored is not enough, because its author may withhold it from the other validators.
-    pub fn withdraw_copies(&self, digests: &[Digest]) {
-        let is_queued =
-            |digest: &&Digest| self.bundles.get(digest).is_some_and(|x| x.queued.is_some());
-        digests.iter().filter(is_queued).for_each(|digest| self.sink.withdraw_bundle(digest));
+    pub fn withdraw_copies(&mut self, digests: &[Digest]) {
+        for digest in digests {
+            if self.record_dequeuing(digest, CopyStage::Superseded) {
+                self.sink.withdraw_bundle(digest);
+            }
+        }
     }
 
     /// Forgets old requests and those of closed connections.

@@ -4,6 +4,7 @@
 
 mod account_pages;
 mod authority;
+mod bundle_progress;
 mod client_submission;
 mod clocks;
 mod dishonest_validator;
@@ -17,4 +18,3 @@ mod protocol;
 mod pushes;
 mod sessions;
 mod slow_links;
-mod standbys;

@@ -586,6 +586,7 @@ fn window_is_closed_only_while_much_weight_has_no_gateway() {
         assert_eq!(router.get_window_size() == 0, age_ms > 120, "{age_ms} ms");
     }
     router.handle_completion(start_ms + 900, 40);
+    router.poll_actions(start_ms + 900);
     assert!(router.get_window_size() > 0);
 }
 

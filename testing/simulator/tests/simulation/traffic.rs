@@ -249,6 +249,30 @@ fn tenfold_overload_is_shed_and_latency_is_normal_two_seconds_later() {
     assert!(report.final_max_ms < 600 && report.unanswered_count == 0, "{report:?}");
 }
 
+/// Returns the result of 10 s in which all banks offer `factor` times what the executors handle: a
+/// weight of 50,000 a second, which is 47,000 transfers in full bundles.
+fn run_sustained_overload(factor: f64) -> TrafficReport {
+    let surge = Some(Surge { bank_count: 6, factor: 10.0 * factor, period_ms: (3000.0, 13_000.0) });
+    let traffic = Traffic { surge, execution_ns_per_weight: 20_000, ..Traffic::new(5000) };
+    let report = run_case(Case::new(traffic), 0, 6, 16);
+    assert!(report.min_surge_per_second >= 47_000 * 9 / 10, "{report:?}");
+    assert!(report.final_max_ms < 600 && report.unanswered_count == 0, "{report:?}");
+    report
+}
+
+#[test]
+fn twofold_overload_settles_the_capacity_and_admits_only_what_settles_in_time() {
+    let report = run_sustained_overload(2.0);
+    assert!(report.p99_ms < 2000, "{report:?}");
+}
+
+/// The first transfers are admitted before any receipt or refusal shows the overload.
+#[test]
+fn tenfold_overload_settles_the_capacity_and_starves_no_admitted_transfer() {
+    let report = run_sustained_overload(10.0);
+    assert!(report.p50_ms < 1500 && report.max_ms < 4500, "{report:?}");
+}
+
 #[test]
 fn no_transfer_is_late_when_the_busiest_gateways_die() {
     // At the lower rate each bank uses its own gateway. At the higher one the largest uses 8 of 12.

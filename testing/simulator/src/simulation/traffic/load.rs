@@ -64,9 +64,14 @@ pub(super) fn summarize_results(
     let mut times_ms: Vec<_> = banks.iter().flat_map(|x| &x.results_ms).map(|x| x.1).collect();
     times_ms.sort_unstable();
     let count_before = |time_ms| times_ms.partition_point(|&x| x < time_ms) as u64;
-    let starts_ms =
-        (period_ms.start + RAMP_MS..=period_ms.end.saturating_sub(WINDOW_MS)).step_by(100);
-    let min_count = starts_ms.map(|x| count_before(x + WINDOW_MS) - count_before(x)).min();
+    let find_min_count = |period_ms: Range<u64>| {
+        let starts_ms = period_ms.start + RAMP_MS..=period_ms.end.saturating_sub(WINDOW_MS);
+        starts_ms.step_by(100).map(|x| count_before(x + WINDOW_MS) - count_before(x)).min()
+    };
+    let surge_ms = banks.iter().find_map(|bank| bank.surge).map(|surge| surge.period_ms);
+    let surge_count = surge_ms.and_then(|(start, end)| find_min_count(start as u64..end as u64));
+    report.min_surge_per_second = surge_count.unwrap_or(0) * 1000 / WINDOW_MS;
+    let min_count = find_min_count(period_ms.clone());
     let offered_count = all_ms.len() as u64 * WINDOW_MS / (period_ms.end - period_ms.start);
     report.worst_window_percent = 100 * min_count.unwrap_or(0) / offered_count.max(1);
     report

@@ -1,11 +1,12 @@
-//! A standby's checks and a needless copy cost the gateway little.
+//! A gateway follows each bundle's progress cheaply, and leaves none waiting unnoticed.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use pelham_execution::testing::TestBundle;
 use pelham_gateway::{Admission, GatewayState, Recipient};
 use pelham_types::{
-    AccountId, Batch, BatchName, Bundle, HashedBatch, ValidatorIndex,
+    AccountId, Batch, BatchName, Bundle, EncodedBundle, HashedBatch, ValidatorIndex,
     client_protocol::ServerMessage,
 };
 
@@ -85,4 +86,25 @@ async fn copy_of_an_available_bundle_is_not_encoded() {
     let encode = |_| panic!("the needless copy was encoded");
     let admission = state.admit_bundle(0, &Inbox::default(), (bundle, digest), encode);
     assert!(matches!(admission, Ok(Admission::Waiting)));
+}
+
+#[tokio::test]
+async fn queued_bundle_is_refused_unless_it_is_sealed_within_a_few_rounds() {
+    let fixture = Fixture::start().await;
+    for is_sealed in [true, false] {
+        let (state, inbox) = (create_state(&fixture), Inbox::default());
+        let TestBundle { bundle, payloads, .. } = fixture.generate_bundle(MEMBER, 4);
+        let digest = bundle.compute_digest(&fixture.network.id);
+        let encode = |x| Ok(EncodedBundle::new(&fixture.network, x, &payloads).unwrap().into());
+        state.admit_bundle(0, &inbox, (bundle.clone(), digest), encode).unwrap();
+        if is_sealed {
+            fixture.take_queued_bundles();
+            add_batch(&fixture, &state, 1, bundle);
+        }
+        state.record_round(100, 2);
+        assert_eq!(*inbox.0.lock(), []);
+        state.record_round(1000, 20);
+        let is_refused = matches!(inbox.0.lock()[..], [ServerMessage::Refused(_)]);
+        assert_eq!((is_refused, fixture.take_queued_bundles().len()), (!is_sealed, 0));
+    }
 }
