@@ -16,8 +16,9 @@ Statements, `pelham block`, `GET /v1/blocks`, a file's scan of settled transfers
 
 **Cost.** If a validator trickles and no other answers, a page fails after 300 s in place of 10 s. A large committee allows more copies, so only the doubling interval limits a stream's.
 
-**Open: a caller's own timeout** discards a partial page, as `known_issue_a_long_poll_that_its_caller_cancels_starts_again` shows. Commit d640eb6e kept the reader of a failed or cancelled poll for 60 s, and was undone.
+**A caller's own timeout** discarded a partial page, and still does for statements and blocks. Commit d640eb6e kept the reader of a failed or cancelled poll for 60 s, and was undone.
 A model tester showed that such a reader returned its stored errors after an outage, as up to 56 false 503s, and that retries with different `wait_ms` left 8 readers competing for the link, so that none finished.
+A poll now keeps its one read instead of its reader, for 60 s. A retry joins that read, ignores an error or an empty page that preceded it, and cancels it if its own `wait_ms` differs. `the_retries_of_a_cancelled_long_poll_continue_its_page` was expected to fail before.
 
 **Cost of a stall.** A model tester measured it with `page_reads_with_faults`. A partial message counts as arriving until its idle connection closes, after up to 12 s. With `--timeout 2`, an outage during a page gave 503 after 12 s in place of 2 s.
 If only the open connections stalled, `pelham block` took 12 s in place of 6.5 s. That stays: a shorter limit on the time without progress could again drop pages on the slowest links.

@@ -87,10 +87,8 @@ fn start_with_large_block() -> (TestCluster, u64) {
     (cluster, height)
 }
 
-/// See `journal/entry-page-on-slow-link.md`.
 #[test]
-#[should_panic(expected = "no retry has the page")]
-fn known_issue_a_long_poll_that_its_caller_cancels_starts_again() {
+fn the_retries_of_a_cancelled_long_poll_continue_its_page() {
     let (cluster, height) = start_with_large_block();
     let connector = TestConnector::start(&cluster, 1, "");
     let path = format!("/v1/transfers?cursor={height}&references=false");

@@ -15,6 +15,7 @@ mod metrics;
 mod middleware;
 mod openapi;
 mod policy;
+mod poll_retries;
 mod reads;
 mod request_log;
 mod response;
@@ -59,6 +60,7 @@ struct Service {
     metrics: Arc<Metrics>,
     policy: PolicyReceiver,
     idle_readers: stream::IdleReaders,
+    abandoned_polls: poll_retries::AbandonedPolls<stream::StreamQuery, stream::Page>,
     /// The limit on a whole read request, which may take several queries.
     read_timeout: Duration,
     /// Cancelled when the server stops, which ends the event streams.

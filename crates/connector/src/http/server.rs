@@ -155,6 +155,7 @@ impl Server {
             metrics,
             policy: policy_loader.subscribe(),
             idle_readers: Default::default(),
+            abandoned_polls: Default::default(),
             read_timeout,
             shutdown: shutdown.clone(),
         };

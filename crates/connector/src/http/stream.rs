@@ -136,6 +136,18 @@ pub(super) async fn list_transfers(
     Query(query): Query<StreamQuery>,
 ) -> Result<(ResponsePermit, Json<Page>), ApiError> {
     let permit = service.admission.reserve_bulk_read()?;
+    let read = read_page(Arc::clone(&service), query.clone());
+    // `latest` means another cursor in each request.
+    let page = if query.is_from_latest() {
+        read.await
+    } else {
+        let key = (StreamQuery { wait_ms: None, ..query.clone() }, query.wait_ms);
+        service.abandoned_polls.run_poll(key, read, |page| !page.transfers.is_empty()).await
+    };
+    Ok((permit, Json(page?)))
+}
+
+async fn read_page(service: Arc<Service>, query: StreamQuery) -> Result<Page, ApiError> {
     let mut reader = match service.idle_readers.take_reader(&query) {
         Some(reader) => reader,
         None => {
@@ -156,7 +168,7 @@ pub(super) async fn list_transfers(
             service.idle_readers.0.lock().retain(|(_, expires_at)| *expires_at > Instant::now());
         });
     }
-    Ok((permit, Json(page)))
+    Ok(page)
 }
 
 /// Follow the member's transfers as server-sent events
