@@ -27,6 +27,7 @@ mod packet;
 mod packet_size;
 mod partial_message;
 mod pauses;
+mod prefetch;
 mod range_set;
 mod receiver;
 mod sender;

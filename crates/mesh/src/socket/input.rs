@@ -23,6 +23,7 @@ use super::{
     sources::{SourceKind, THROTTLE_BURST_US},
     udp::InboundPath,
 };
+use crate::prefetch::prefetch_value;
 
 /// About the least that a datagram occupies in a socket buffer.
 const MIN_BUFFER_COST_BYTES: usize = 2048;
@@ -150,6 +151,9 @@ impl<T: Copy + PartialEq> Mesh<T> {
     ) -> Option<usize> {
         let peer_index = usize::from(Envelope::decode_prefix(bytes)?.sender_index);
         let peer = self.sockets.peers.get_mut(peer_index)?.as_mut()?;
+        peer.cipher.prefetch_opening_key();
+        prefetch_value(&peer.route);
+        self.endpoint.prefetch_link(peer_index);
         let mut is_fresh = false;
         while let Some(envelope) = Envelope::decode_prefix(bytes) {
             if envelope.version != self.wire_version {

@@ -5,7 +5,7 @@ use super::{
     peer::Peer,
     udp::{MAX_BATCH_BYTES, UdpPort},
 };
-use crate::{PacketId, PacketSink};
+use crate::{PacketId, PacketSink, prefetch::prefetch_value};
 
 /// Rewrites the plaintext of each outgoing packet, given the time in microseconds.
 pub type PacketFilter = Box<dyn FnMut(u64, &mut [u8]) + Send>;
@@ -70,6 +70,13 @@ impl PacketSink for Sockets {
     fn get_max_packet_bytes(&self, peer_index: usize) -> usize {
         let route = self.peers[peer_index].as_ref().and_then(|peer| peer.route.as_ref());
         route.map_or(MAX_BATCH_BYTES, |route| route.get_max_datagram_bytes()) - OVERHEAD_BYTES
+    }
+
+    fn prefetch_peer(&self, peer_index: usize) {
+        if let Some(peer) = &self.peers[peer_index] {
+            peer.cipher.prefetch_sealing_key();
+            prefetch_value(&peer.route);
+        }
     }
 
     fn send_packet(&mut self, peer_index: usize, id: PacketId, plaintext: &mut [u8]) {

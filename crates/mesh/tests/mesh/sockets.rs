@@ -9,12 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use pelham_mesh::{
     Content, EndpointConfig, LinkTiming, MAX_MESSAGE_BYTES, Mesh, MeshConfig, MeshError, MeshPeer,
     Priority, Publication,
 };
 use pelham_types::ValidatorIndex;
+use ring::signature::{Ed25519KeyPair, KeyPair};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 const FLOOD_DATAGRAM_BYTES: usize = 8000;
