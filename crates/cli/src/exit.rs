@@ -13,7 +13,7 @@ pub enum Exit {
     Usage = 2,
     /// No certified answer arrived. A transfer may still settle.
     Unknown = 3,
-    /// The receipt is certified, but of a key, a close, a marker or a payment that is still open.
+    /// Certified, but no payment: one that is reserved or queued, or the receipt of a key, a close or a marker.
     NoPayment = 4,
 }
 

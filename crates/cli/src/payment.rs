@@ -9,14 +9,14 @@ use anyhow::ensure;
 use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::pacs002::LOST_KEY_DETAIL;
 use pelham_payments::{
-    Submission,
-    settlement::{RECORD_CONFLICT, get_result_name, has_outcome, is_already_settled},
+    Priority, SettlementMode, Submission, Terms,
+    settlement::{RECORD_CONFLICT, get_result_name, has_outcome, is_already_settled, is_delivered},
 };
 use pelham_types::{
-    AccountId, CurrencyCode, Outcome, TransferId,
+    AccountId, CurrencyCode, Entry, Outcome, Role, TransferId,
     input::{Notation, parse_amount},
 };
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     exit::Exit,
@@ -43,6 +43,35 @@ pub struct PaymentArguments {
     /// Save the receipt in this file.
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+}
+
+/// The options that reserve or queue a payment.
+#[derive(clap::Args)]
+pub struct TermsArguments {
+    /// `immediate`, `two-phase` (the creditor must accept) or `queued` (it waits for funds) [default:
+    /// what a message states, or immediate].
+    #[arg(long, value_parser = parse_name::<SettlementMode>)]
+    mode: Option<SettlementMode>,
+    /// `urgent` or `normal`, for a queued payment.
+    #[arg(long, value_parser = parse_name::<Priority>)]
+    priority: Option<Priority>,
+    /// Let a reserved or queued payment expire after this long [default: 20000 if two-phase; if queued,
+    /// until its deadline, or else an hour].
+    #[arg(long, value_name = "MS")]
+    timeout_ms: Option<u32>,
+    #[command(flatten)]
+    wait: WaitArguments,
+}
+
+/// Whether a command waits for the final outcome of a reserved or queued payment.
+#[derive(clap::Args)]
+pub struct WaitArguments {
+    /// Wait, up to --timeout, for the final outcome of a queued payment or a funding request too.
+    #[arg(long)]
+    wait: bool,
+    /// Return once the payment is reserved.
+    #[arg(long, conflicts_with = "wait")]
+    no_wait: bool,
 }
 
 /// Where the result of a transfer id goes.
@@ -85,6 +114,27 @@ enum Unsettled {
     },
 }
 
+impl TermsArguments {
+    /// `may_be_message` tells whether the input can state the mode.
+    pub fn to_terms(&self, may_be_message: bool) -> anyhow::Result<Terms> {
+        let Self { mode, priority, timeout_ms, .. } = *self;
+        let terms = Terms { mode, priority, timeout_ms, wait: self.wait.to_option() };
+        terms.check_options(may_be_message).map_err(anyhow::Error::msg)
+    }
+}
+
+impl WaitArguments {
+    pub fn to_option(&self) -> Option<bool> {
+        (self.wait || self.no_wait).then_some(self.wait)
+    }
+}
+
+/// Parses a name as JSON has it, or with hyphens for its underscores.
+pub fn parse_name<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    let result = serde_json::from_value(text.replace('-', "_").into());
+    result.map_err(|error| error.to_string().replace('_', "-"))
+}
+
 impl PaymentArguments {
     /// Builds a transfer of a positive amount.
     pub fn build_transfer(
@@ -109,10 +159,11 @@ impl PaymentArguments {
         &self,
         session: &Session,
         transfer: Transfer,
+        terms: Terms,
     ) -> anyhow::Result<Exit> {
         let reporter = self.create_reporter(session, transfer.id);
         let reference = transfer.get_reference().map(str::to_owned);
-        let submission = session.create_settler()?.begin_submission();
+        let submission = session.create_settler()?.with_terms(terms).begin_submission();
         let result = settle_transfer(&submission, transfer).await;
         reporter.report_payment(&result, is_already_settled(&result), reference.as_deref())
     }
@@ -163,7 +214,7 @@ impl Reporter<'_> {
         let (configuration, output, id) =
             (self.session.get_configuration(), self.session.output, self.id);
         match result {
-            TransferResult::Certified(entry) => {
+            TransferResult::Certified(entry) | TransferResult::Open(entry) => {
                 let saved =
                     self.receipt_file.map(|path| files::write_receipt(path, &entry.to_receipt()));
                 if entry.is_content_unverified() {
@@ -172,10 +223,7 @@ impl Reporter<'_> {
                 let transfer = TransferView::from_entry(configuration, entry);
                 output.print_value(&Certified { transfer, already_settled })?;
                 saved.transpose()?;
-                Ok(Exit::from_success(matches!(
-                    entry.get_outcome(),
-                    Outcome::Settled | Outcome::Applied
-                )))
+                Ok(select_exit(entry.get_entry()))
             }
             TransferResult::Conflict(entry) if !has_outcome(entry) => {
                 output.print_value(&Unsettled::RecordConflict { id }).map(|()| Exit::Rejected)
@@ -192,6 +240,16 @@ impl Reporter<'_> {
                 output.print_value(&Unsettled::Unknown { id, id_argument }).map(|()| Exit::Unknown)
             }
         }
+    }
+}
+
+/// Returns the exit code for the outcome of `entry`.
+pub fn select_exit(entry: &Entry) -> Exit {
+    match (entry.outcome, entry.get_role()) {
+        (Outcome::Reserved | Outcome::Queued, _) => Exit::NoPayment,
+        (Outcome::Settled | Outcome::Applied, _)
+        | (Outcome::Recorded, Role::Answer | Role::Control) => Exit::Success,
+        _ => Exit::from_success(is_delivered(entry)),
     }
 }
 

@@ -112,7 +112,7 @@ impl ClientArguments {
         Ok(Session { start_delay, ..session })
     }
 
-    /// Like [`Self::open_member_session`] for a connector, which also starts during an outage. It
+    /// Like [`Self::open_payment_session`] for a connector, which also starts during an outage. It
     /// checks each request against a recent configuration.
     pub async fn open_connector_session(&self) -> anyhow::Result<Session> {
         let files = self.load_files().await?;
@@ -120,7 +120,7 @@ impl ClientArguments {
             Some(_) => files.options.read_timeout.min(CONNECTOR_START_TIMEOUT),
             None => files.options.read_timeout,
         };
-        self.build_optional_session(files.retry_connection(timeout).await, files)?.require_member()
+        self.build_optional_session(files.retry_connection(timeout).await, files)
     }
 
     /// Like [`Self::open_session`], but only for an operator.

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use pelham_client::CertifiedEntry;
-use pelham_payments::get_linked_id;
+use pelham_payments::{EntryDetails, get_linked_id};
 use pelham_types::{
     AccountId, Configuration, Digest, Entry, Header, Height, OPERATOR, Receipt, Role, TransferId,
 };
@@ -27,6 +27,8 @@ pub struct TransferView {
     payload_hash: Digest,
     #[serde(skip_serializing_if = "Option::is_none")]
     operation: Option<serde_json::Value>,
+    #[serde(flatten)]
+    details: EntryDetails,
     #[serde(skip)]
     parties: String,
     #[serde(skip)]
@@ -57,6 +59,7 @@ impl TransferView {
             payload_length: instruction.payload_length,
             payload_hash: instruction.payload_hash,
             operation: None,
+            details: EntryDetails::new(configuration, entry, header.time_ms),
             parties: match role {
                 Role::Key | Role::Close | Role::Marker | Role::Control | Role::Report => {
                     format!("of {from}")
@@ -71,7 +74,14 @@ impl TransferView {
 
     /// Describes a transfer that the client has verified.
     pub fn from_entry(configuration: &Configuration, entry: &CertifiedEntry) -> Self {
-        Self::new(configuration, entry.get_header(), entry.get_cursor().position, entry.get_entry())
+        let view = Self::new(
+            configuration,
+            entry.get_header(),
+            entry.get_cursor().position,
+            entry.get_entry(),
+        );
+        let first = &entry.get_first_entry().get_entry().instruction;
+        Self { payload_length: first.payload_length, payload_hash: first.payload_hash, ..view }
     }
 
     /// Describes the transfer that `receipt` proves.
@@ -91,12 +101,17 @@ impl fmt::Display for TransferView {
             (None, Role::Key) => "a key".into(),
             (None, Role::Close) => "a closed id".into(),
             (None, Role::Marker) => "a marker".into(),
-            (None, _) => format!("{amount} {currency}"),
+            (None, _) => match self.details.event {
+                Some(event) if currency == "XXX" => event.into(),
+                Some(event) => format!("{event}, {amount} {currency}"),
+                None => format!("{amount} {currency}"),
+            },
         };
         write!(
             formatter,
             "{outcome}: {subject} {parties}, id {id}, height {height}, position {position}"
         )?;
+        self.details.fmt(formatter)?;
         self.related_id.map_or(Ok(()), |related_id| write!(formatter, ", related id {related_id}"))
     }
 }

@@ -4,9 +4,9 @@ use std::{slice, sync::Arc, sync::atomic::Ordering, time::Duration};
 
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
-    AccountId, Bundle, CertifiedBalances, CertifiedConfiguration, ClientKeys, CloseReason,
-    Configuration, FIRST_RULE_VERSION, HeaderProof, Height, Network, ProposedAction, Receipt,
-    TransferId,
+    AccountId, Bundle, CertifiedAccount, CertifiedBalances, CertifiedConfiguration, ClientKeys,
+    CloseReason, Configuration, FIRST_RULE_VERSION, HeaderProof, Height, Kind, Network,
+    ProposedAction, Receipt, TransferId,
 };
 use tokio::{
     sync::{OnceCell, oneshot},
@@ -17,6 +17,7 @@ use crate::{
     CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, KeyLoader, Lookup, MarkerSet,
     PayloadResult, PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics,
     StreamOptions, SubmitError, Transfer, TransferContent, TransferResult, TransferStream, action,
+    completion::CompletionTracker,
     endpoint::Endpoint,
     read::Reader,
     submission::{Responder, Submitter, agrees_with_local_clock},
@@ -56,6 +57,7 @@ pub struct Client {
     pub(crate) endpoint: Arc<Endpoint>,
     submitter: Arc<Submitter>,
     pub(crate) reader: Arc<Reader>,
+    pub(crate) completions: Arc<CompletionTracker>,
     /// The height of a certified header with the rules of this release.
     current_rules_height: Arc<OnceCell<Height>>,
 }
@@ -102,7 +104,8 @@ impl Client {
         let endpoint = Arc::new(Endpoint::new(network, member, keys, options)?);
         let reader = Reader::start(Arc::clone(&endpoint), owner);
         let submitter = Arc::new(Submitter::start(&endpoint, &reader));
-        Ok(Self { endpoint, submitter, reader, current_rules_height: Arc::default() })
+        let (completions, current_rules_height) = Default::default();
+        Ok(Self { endpoint, submitter, reader, completions, current_rules_height })
     }
 
     /// Returns the network.
@@ -245,12 +248,10 @@ impl Client {
     }
 
     /// Like [`Self::expire_transfer`] for a caller that has only the ID. A new entry has the outcome
-    /// `Closed`. Returns `None` if no certificate arrived within `receipt_timeout`.
+    /// `Closed`. An earlier one may be open. Returns `None` if no certificate arrived in time.
     pub async fn expire_id(&self, id: TransferId) -> Result<Option<CertifiedEntry>, SubmitError> {
-        Ok(match self.transfer(Transfer::new_close(id, CloseReason::Resolved)).await? {
-            TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Some(entry),
-            TransferResult::NoCreditorKey | TransferResult::Unknown => None,
-        })
+        let result = self.transfer(Transfer::new_close(id, CloseReason::Resolved)).await?;
+        Ok(result.get_entry().cloned())
     }
 
     /// Queues `transfer`, first waiting until it fits in `max_pending_bytes` and any overload
@@ -385,6 +386,21 @@ impl Client {
         Ok(certified)
     }
 
+    /// Returns the reserved amounts, the controls and the totals of the open day of `account`, after the
+    /// newest block.
+    pub async fn get_account(
+        &self,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<CertifiedAccount, ReadError> {
+        let certified = self.reader.get_account(account, self.apply_known_height(options)).await?;
+        if certified.balances.len() > self.get_configuration().currencies.len() {
+            let min_height = certified.proof.header.height;
+            self.fetch_configuration(ReadOptions { min_height, ..options }).await?;
+        }
+        Ok(certified)
+    }
+
     /// Returns the header at `height`, or the newest header.
     pub async fn get_header(
         &self,
@@ -429,13 +445,23 @@ impl Client {
         Ok(contents.into_iter().map(|content| content.payload).collect())
     }
 
-    /// Like [`Self::get_payloads`], with each transfer's reference.
+    /// Like [`Self::get_payloads`], with each transfer's reference. A completion has the content of its
+    /// first entry.
     pub async fn get_contents(
         &self,
         entries: &[CertifiedEntry],
         options: ReadOptions,
     ) -> Result<Vec<TransferContent>, ReadError> {
-        self.reader.get_contents(entries, options).await
+        if !entries
+            .iter()
+            .any(|x| matches!(x.get_entry().instruction.kind, Kind::Completion { .. }))
+        {
+            return self.reader.get_contents(entries, options).await;
+        }
+        let mut entries = entries.to_vec();
+        Box::pin(self.attach_first_entries(&mut entries, options)).await?;
+        let entries = Vec::from_iter(entries.iter().map(|x| x.get_first_entry().clone()));
+        self.reader.get_contents(&entries, options).await
     }
 
     /// Like [`CertifiedEntry::to_receipt`], and reads the payload for the receipt's

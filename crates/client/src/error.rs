@@ -15,7 +15,7 @@ pub struct KeyError(pub AccountId);
 pub enum SubmitError {
     #[error("the network is overloaded, or the client holds max_pending_bytes; retry later")]
     Overloaded,
-    #[error("the payload has {0} bytes; the limit is 65536")]
+    #[error("the payload has {0} bytes; the limit is 65536, and less in a link of many legs")]
     PayloadTooLarge(usize),
     #[error("the currency code is not three upper-case letters")]
     MalformedCurrency,

@@ -15,6 +15,7 @@
 //! let transfer = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 12_550).with_payload("invoice 4711");
 //! match client.transfer(transfer).await? {
 //!     TransferResult::Certified(entry) => println!("{:?}", entry.to_receipt()),
+//!     TransferResult::Open(first) => println!("{:?}", client.wait_for_completion(&first, 0).await?),
 //!     TransferResult::Conflict(original) => println!("the id was used by {original:?}"),
 //!     TransferResult::NoCreditorKey => println!("submit it again once the creditor has a key"),
 //!     TransferResult::Unknown => println!("submit the same transfer again"),
@@ -29,6 +30,7 @@
 //! | `matching`, `fingerprint` | the result that follows from an entry, without I/O |
 //! | `routing` | the choice of gateways and hedging, as a state machine without I/O |
 //! | `read` | verified reads with failover, and the stream of transfers |
+//! | `completion`, `payment_stream` | the final entries of reserved and queued payments |
 //! | `key_follower` | the choice of the member's own key |
 //! | `encryption` | the choice of each payload's keys |
 //! | `proof` | verification of certificates and Merkle proofs |
@@ -37,6 +39,7 @@
 
 mod action;
 mod client;
+mod completion;
 mod connect;
 mod credentials;
 mod encryption;
@@ -46,27 +49,32 @@ mod fingerprint;
 mod header_cache;
 mod key_follower;
 mod matching;
+mod payment_stream;
 mod proof;
 mod read;
+mod recent_map;
 #[doc(hidden)]
 pub mod routing;
 mod submission;
 mod transfer;
 
 pub use client::{Client, ClientOptions};
+pub use completion::PaymentKey;
 pub use credentials::KeyLoader;
 pub use error::{KeyError, ReadError, SubmitError};
 pub use fingerprint::FingerprintKeys;
 pub use header_cache::HeaderCache;
 pub use matching::Step;
+pub use payment_stream::PaymentStream;
 pub use pelham_types::client_protocol::{Cursor, PayloadResult};
 pub use proof::CertifiedEntry;
 pub use read::{
     CertifiedBlock, Lookup, ReadOptions, StreamOptions, StreamedTransfer, TransferContent,
     TransferStream,
 };
+pub use recent_map::RecentMap;
 pub use routing::Statistics;
 pub use submission::{Overload, get_key_retirement_time};
 pub use transfer::{
-    MarkerSet, PendingTransfer, Reference, ResultHandler, Slot, Transfer, TransferResult,
+    MarkerSet, Mode, PendingTransfer, Reference, ResultHandler, Slot, Transfer, TransferResult,
 };

@@ -9,6 +9,7 @@ use pelham_types::{CloseReason, Instruction, Kind, Outcome, ReferenceHashes, Rol
 
 use crate::{
     CertifiedEntry, FingerprintKeys, PayloadResult, Transfer, TransferResult, fingerprint::Content,
+    transfer::get_link,
 };
 
 /// What follows from one entry.
@@ -115,9 +116,14 @@ impl Transfer {
         let has_equal_kind = match (instruction.kind, self.kind) {
             // Earlier releases sent a notice as the amount 0, in any currency.
             (Kind::Legacy, Kind::Notice) => instruction.amount == 0,
-            (Kind::Legacy, Kind::Transfer | Kind::Return { .. }) => has_equal_amount,
+            (Kind::Legacy, own) => own.is_payment() && get_link(own).is_none() && has_equal_amount,
             // The content states the original, whose id may depend on the time of the selection.
             (Kind::Return { .. }, Kind::Return { .. }) => has_equal_amount,
+            // The mode and the deadline of the first attempt count. Only a link must be the same.
+            (certified, own) if is_credit_transfer(certified) && is_credit_transfer(own) => {
+                get_link(own).is_none_or(|link| get_link(certified) == Some(link))
+                    && has_equal_amount
+            }
             (certified, own) => certified == own && has_equal_amount,
         };
         let list_hashes = |x: ReferenceHashes| [x.end_to_end_id, x.transaction_id, x.uetr];
@@ -128,6 +134,10 @@ impl Transfer {
             && instruction.creditor == self.creditor
             && hash_pairs.all(|(certified, own)| certified == own || certified == 0 || own == 0)
     }
+}
+
+fn is_credit_transfer(kind: Kind) -> bool {
+    kind.is_payment() && !matches!(kind, Kind::Return { .. })
 }
 
 /// `is_matching` is `None` if only the content could differ, and its key is lost.

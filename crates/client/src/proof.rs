@@ -4,8 +4,11 @@ use std::{fmt, num::NonZeroU64, sync::Arc};
 
 use pelham_crypto::{envelope::PayloadOpening, merkle::PartialTree};
 use pelham_types::{
-    Entry, EntryRange, Header, HeaderProof, Outcome, ProofError, Receipt, client_protocol::Cursor,
+    Entry, EntryRange, Header, HeaderProof, Kind, Outcome, ProofError, Receipt,
+    client_protocol::Cursor,
 };
+
+use crate::PaymentKey;
 
 /// An entry of a certified block. The client has verified its Merkle proof and its certificate.
 ///
@@ -18,6 +21,8 @@ pub struct CertifiedEntry {
     opening: Option<PayloadOpening>,
     is_own: bool,
     is_content_unverified: bool,
+    /// Of a completion, if it is known.
+    first_entry: Option<Arc<CertifiedEntry>>,
 }
 
 /// Consecutive entries whose Merkle proof matches the header in `proof`.
@@ -52,6 +57,7 @@ impl ProvedRange {
                 opening: None,
                 is_own: false,
                 is_content_unverified: false,
+                first_entry: None,
             },
         )
     }
@@ -75,6 +81,34 @@ impl CertifiedEntry {
     /// Returns whether the transfer settled, or why it was rejected.
     pub fn get_outcome(&self) -> Outcome {
         self.get_entry().outcome
+    }
+
+    /// Returns the debtor and the id, which a deferred payment's two entries share.
+    pub fn get_payment_key(&self) -> PaymentKey {
+        (self.get_entry().debtor, self.get_entry().instruction.id)
+    }
+
+    /// Returns the entry that has the payment's kind, payload and references. That is this one, unless
+    /// it is a completion. A completion from a block or a [`TransferStream`](crate::TransferStream) needs
+    /// [`Client::attach_first_entries`](crate::Client::attach_first_entries) first.
+    pub fn get_first_entry(&self) -> &Self {
+        self.first_entry.as_deref().unwrap_or(self)
+    }
+
+    /// Returns whether this is a completion whose first entry is not attached.
+    pub fn lacks_first_entry(&self) -> bool {
+        self.first_entry.is_none()
+            && matches!(self.get_entry().instruction.kind, Kind::Completion { .. })
+    }
+
+    /// Returns this completion as the result of the submission whose result was `first`.
+    ///
+    /// # Panics
+    /// If `first` is another payment's.
+    pub fn with_first_entry(self, first: Self) -> Self {
+        assert_eq!(self.get_payment_key(), first.get_payment_key());
+        let Self { is_own, is_content_unverified, .. } = first;
+        Self { is_own, is_content_unverified, first_entry: Some(first.into()), ..self }
     }
 
     /// Returns the entry's height and position.

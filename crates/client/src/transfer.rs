@@ -1,7 +1,7 @@
 //! A transfer to submit, and the ways to receive its result.
 
 use std::{
-    num::NonZeroU64,
+    num::{NonZeroU32, NonZeroU64},
     pin::Pin,
     task::{Context, Poll},
 };
@@ -9,8 +9,8 @@ use std::{
 use bytes::Bytes;
 use pelham_crypto::{Digest, envelope::MAX_HEADER_BYTES};
 use pelham_types::{
-    AccountId, CloseReason, CurrencyCode, Instruction, Kind, MAX_PAYLOAD_BYTES, ReferenceHashes,
-    TransferId, derive_transfer_id, normalize_reference,
+    AccountId, Bundle, CloseReason, CurrencyCode, Instruction, Kind, Link, MAX_PAYLOAD_BYTES,
+    ReasonCode, ReferenceHashes, TransferId, derive_transfer_id, normalize_reference,
 };
 use tokio::sync::oneshot;
 
@@ -39,8 +39,11 @@ pub struct Transfer {
     /// [`ClientOptions::expiry`](crate::ClientOptions::expiry) after submission. To share a bundle,
     /// a transfer may expire earlier by up to 1/64 of its remaining lifetime, but never later.
     pub expires_at_ms: Option<u64>,
-    /// `Transfer`, `Return`, `Notice`, `Marker` or `Close`.
+    /// What the transfer does. The constructors and [`Transfer::with_mode`] set it.
     pub kind: Kind,
+    /// Lowers the deadline in `kind` to this long after the submission, by the clocks of
+    /// [`Client::get_time_ms`](crate::Client::get_time_ms).
+    pub timeout_ms: Option<NonZeroU32>,
     /// Further ids that a payment uses up if it settles. If one is in use, the client closes `id` as
     /// a duplicate. Together with `slot`, at most [`pelham_types::MAX_GROUP_KEYS`].
     pub keys: Vec<TransferId>,
@@ -54,6 +57,20 @@ pub struct Transfer {
     pub nonce: Option<NonZeroU64>,
     /// Set by [`Transfer::into_close`].
     pub close_reason: Option<CloseReason>,
+}
+
+/// How a payment is settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// At once or never, unless the creditor requires acceptance.
+    Immediate,
+    /// The amount is reserved until the creditor answers.
+    TwoPhase,
+    /// The payment waits for funds.
+    Queued {
+        /// Whether it goes before earlier payments that are not urgent.
+        is_urgent: bool,
+    },
 }
 
 /// A key with a public amount. If another payment has it, the transfer gets no entry and keeps its
@@ -94,6 +111,10 @@ pub struct Reference {
 pub enum TransferResult {
     /// The transfer's final outcome: settled, rejected or closed. A retry gets the original entry.
     Certified(CertifiedEntry),
+    /// The payment is reserved or queued, and not paid. It gets exactly one final entry, which
+    /// [`Client::wait_for_completion`](crate::Client::wait_for_completion) returns. A retry gets this
+    /// first entry again.
+    Open(CertifiedEntry),
     /// The id belongs to this other instruction, or is closed as a duplicate because one of the
     /// transfer's keys is in use. Nothing was paid. See also [`Slot`].
     Conflict(CertifiedEntry),
@@ -104,6 +125,24 @@ pub enum TransferResult {
     /// expiry time. Submitting it again is safe and yields its outcome, and
     /// [`Client::expire_transfer`](crate::Client::expire_transfer) yields one without paying.
     Unknown,
+}
+
+impl TransferResult {
+    /// Returns the entry, if there is one. That of a conflict is another instruction's.
+    pub fn get_entry(&self) -> Option<&CertifiedEntry> {
+        match self {
+            Self::Certified(entry) | Self::Open(entry) | Self::Conflict(entry) => Some(entry),
+            Self::NoCreditorKey | Self::Unknown => None,
+        }
+    }
+
+    /// Turns `Certified` into `Open` unless the outcome is final.
+    pub fn separate_open(self) -> Self {
+        match self {
+            Self::Certified(entry) if !entry.get_outcome().is_final() => Self::Open(entry),
+            result => result,
+        }
+    }
 }
 
 /// Receives results without a future for each transfer.
@@ -130,6 +169,7 @@ impl Transfer {
             reference: None,
             expires_at_ms: None,
             kind: Kind::Transfer,
+            timeout_ms: None,
             keys: Vec::new(),
             slot: None,
             content_digest: None,
@@ -155,9 +195,65 @@ impl Transfer {
         Self::from_kind(id, Kind::Close { reason })
     }
 
-    fn from_kind(id: TransferId, kind: Kind) -> Self {
-        let Instruction { creditor, currency, amount, .. } = Instruction::from_kind(id, kind);
+    /// Returns the creditor's answer to the reservation `first`: a rejection with `reason_code`, or
+    /// else its acceptance. All answers to one payment have one id, so the first one counts.
+    pub fn new_answer(first: &CertifiedEntry, reason_code: Option<ReasonCode>) -> Self {
+        let (entry, cursor) = (first.get_entry(), first.get_cursor());
+        Self::from_instruction(match reason_code {
+            Some(reason_code) => Instruction::new_reject(entry, cursor, reason_code),
+            None => Instruction::new_accept(entry, cursor),
+        })
+    }
+
+    /// Returns the request that takes the member's payment `first` out of the queue.
+    pub fn new_cancellation(first: &CertifiedEntry) -> Self {
+        Self::from_instruction(Instruction::new_cancel(first.get_entry(), first.get_cursor()))
+    }
+
+    /// Returns the request with the id, the kind and the values of `instruction`, such as a control.
+    pub fn from_instruction(instruction: Instruction) -> Self {
+        let Instruction { id, creditor, currency, amount, kind, .. } = instruction;
         Self::new(creditor, currency, amount).with_id(id).with_kind(kind)
+    }
+
+    /// Returns the inverse of [`Self::from_instruction`], for a [`ProposedAction`](pelham_types::ProposedAction).
+    pub fn to_bare_instruction(&self) -> Instruction {
+        let Self { id, creditor, currency, amount, kind, .. } = *self;
+        Instruction { kind, ..Instruction::new(id, creditor, currency, amount, &[]) }
+    }
+
+    fn from_kind(id: TransferId, kind: Kind) -> Self {
+        Self::from_instruction(Instruction::from_kind(id, kind))
+    }
+
+    /// Sets how a payment is settled. It ends unpaid after `timeout_ms`, or at its `expires_at_ms` so
+    /// far if that is earlier. An immediate payment ignores `timeout_ms`.
+    pub fn with_mode(self, mode: Mode, timeout_ms: NonZeroU32) -> Self {
+        let deadline_ms = self.expires_at_ms.unwrap_or(u64::MAX);
+        let kind = match mode {
+            Mode::Immediate => return self.with_kind(Kind::Transfer),
+            Mode::TwoPhase => Kind::Reservation { deadline_ms },
+            Mode::Queued { is_urgent } => Kind::QueuedTransfer { deadline_ms, is_urgent },
+        };
+        // Payments with different deadlines then share a bundle.
+        Self { kind, timeout_ms: Some(timeout_ms), expires_at_ms: None, ..self }
+    }
+
+    /// Returns the largest payload of a leg of `link`, with which all legs fit in one bundle.
+    pub fn get_max_linked_payload_bytes(link: Link) -> usize {
+        let leg_bytes = Bundle::MAX_TOTAL_PAYLOAD_BYTES / usize::from(link.leg_count.max(1));
+        MAX_PAYLOAD_BYTES.min(leg_bytes - MAX_HEADER_BYTES - MAX_REFERENCE_BYTES)
+    }
+
+    /// Moves `timeout_ms` into the deadline of the kind, so that a bundle that is signed again keeps it.
+    pub fn start_timeout(&mut self, now_ms: u64) {
+        if let Some(timeout_ms) = self.timeout_ms.take()
+            && let Kind::Reservation { deadline_ms }
+            | Kind::LinkedReservation { deadline_ms, .. }
+            | Kind::QueuedTransfer { deadline_ms, .. } = &mut self.kind
+        {
+            *deadline_ms = (*deadline_ms).min(now_ms + u64::from(timeout_ms.get()));
+        }
     }
 
     /// Replaces the kind.
@@ -276,23 +372,26 @@ impl Transfer {
 
     /// Refuses a transfer that would invalidate its bundle, or that the ledger would skip for ever.
     pub(crate) fn check_structure(&self) -> Result<(), SubmitError> {
-        if self.payload.len() > MAX_PAYLOAD_BYTES {
+        let max_bytes =
+            get_link(self.kind).map_or(MAX_PAYLOAD_BYTES, Self::get_max_linked_payload_bytes);
+        if self.payload.len() > max_bytes {
             return Err(SubmitError::PayloadTooLarge(self.payload.len()));
         }
         if !self.currency.is_well_formed() {
             return Err(SubmitError::MalformedCurrency);
         }
-        let is_supported = matches!(
-            self.kind,
-            Kind::Transfer
-                | Kind::Return { .. }
-                | Kind::Notice
-                | Kind::Marker { .. }
-                | Kind::Close { .. }
-        );
+        let is_supported = !matches!(self.kind, Kind::Operation | Kind::Extension { .. });
         let (first, keys) = (self.to_instruction(Digest::ZERO), Vec::from_iter(self.iter_keys()));
         let is_valid = is_supported && first.check_group(&keys).is_ok();
         is_valid.then_some(()).ok_or(SubmitError::InvalidGroup)
+    }
+}
+
+/// Returns the link of which a payment of `kind` is a leg.
+pub(crate) fn get_link(kind: Kind) -> Option<Link> {
+    match kind {
+        Kind::LinkedTransfer { link } | Kind::LinkedReservation { link, .. } => Some(link),
+        _ => None,
     }
 }
 

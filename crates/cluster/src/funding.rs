@@ -81,7 +81,9 @@ impl Cluster {
                 TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
                     continue;
                 }
-                TransferResult::Certified(entry) => entry.get_outcome().get_name(),
+                TransferResult::Certified(entry) | TransferResult::Open(entry) => {
+                    entry.get_outcome().get_name()
+                }
                 TransferResult::Conflict(_) => "a conflict with an earlier opening balance",
                 TransferResult::NoCreditorKey => "refused, because the member has no key",
                 TransferResult::Unknown => "unknown; check that a quorum of validators is running",

@@ -6,14 +6,14 @@
 use std::{fmt, ops::RangeInclusive};
 
 use pelham_types::{
-    AccountId, Configuration,
+    AccountId, Configuration, DirectoryEntry,
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
 use roxmltree::Node;
 
 use crate::{
     Reason, Rejection,
-    document::{find_element, find_text, has_text},
+    document::{find_element, find_text, has_text, iter_children},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
@@ -53,6 +53,30 @@ const NATIONAL_SYSTEMS: [(&str, RangeInclusive<usize>); 27] = [
 /// The user-assigned country code in the BICs of a development network.
 const UNASSIGNED_COUNTRY: &str = "ZZ";
 
+/// The members, and the indirect participants of one business date.
+#[derive(Clone, Copy)]
+pub struct Routing<'a> {
+    pub(crate) configuration: &'a Configuration,
+    /// Without it, only members count.
+    business_date: Option<u32>,
+}
+
+impl<'a> Routing<'a> {
+    /// Uses the directory's entries for the Unix time `now_ms`.
+    pub fn new(configuration: &'a Configuration, now_ms: u64) -> Self {
+        let has_directory = !configuration.directory.is_empty();
+        let business_date = has_directory.then(|| configuration.get_business_date(now_ms));
+        Self { configuration, business_date }
+    }
+}
+
+/// Ignores the directory.
+impl<'a> From<&'a Configuration> for Routing<'a> {
+    fn from(configuration: &'a Configuration) -> Self {
+        Self { configuration, business_date: None }
+    }
+}
+
 /// The identifiers of one agent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Institution {
@@ -75,6 +99,8 @@ pub(crate) struct Agents {
     chain: Vec<Institution>,
     /// The number of banks in `chain` that are its `Dbtr` or `DbtrAgt`.
     debtor_count: usize,
+    /// The debtor's bank, unless it is the first of `senders`.
+    debtor: Option<Institution>,
 }
 
 impl Agents {
@@ -87,7 +113,7 @@ impl Agents {
         };
         let (sender, receiver) = envelope.message_type.get_agent_names();
         let (senders, receivers) = (parse_roles(sender, "Fr"), parse_roles(receiver, "To"));
-        Self { senders, receivers, chain: Vec::new(), debtor_count: 0 }
+        Self { senders, receivers, chain: Vec::new(), debtor_count: 0, debtor: None }
     }
 
     /// Puts the sender and the receiver that the transaction `element` names before the others.
@@ -108,6 +134,22 @@ impl Agents {
             agents.add_direct_agents(*element, envelope.message_type)
         };
         Ok(elements.iter().fold(group, add_agents))
+    }
+
+    /// Reads the two banks of a message that is only delivered. A request to pay goes to the debtors'
+    /// bank, and its answer to the creditor's, unless the message has an `InstdAgt`.
+    pub fn parse_other(envelope: &Envelope) -> Self {
+        let mut agents = Self::parse_group(envelope);
+        let (parent_name, role) = match envelope.get_type_name() {
+            _ if has_role(&agents.receivers, "InstdAgt") => ("TxInfAndSts", "InstdAgt"),
+            "pain.013" => ("PmtInf", "DbtrAgt"),
+            "pain.014" => ("GrpHdr", "CdtrAgt"),
+            _ => ("TxInfAndSts", "InstdAgt"),
+        };
+        let parents = iter_children(envelope.body, parent_name);
+        agents.receivers.splice(..0, parents.filter_map(|parent| Institution::parse(parent, role)));
+        let assignments = iter_children(envelope.body, "Assgnmt");
+        assignments.fold(agents, |agents, x| agents.add_direct_agents(x, MessageType::Resolution))
     }
 
     /// Reads the agents of the transaction `element`, and adds those of its `group`.
@@ -146,6 +188,8 @@ impl Agents {
         let parse = |role| Institution::parse(parent?, role);
         if !has_role(&self.senders, "InstgAgt") {
             self.senders.splice(..0, debtor);
+        } else {
+            self.debtor = debtor;
         }
         let intermediaries = ["IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3"].map(parse);
         if !intermediaries.is_sorted_by_key(Option::is_none) {
@@ -167,12 +211,11 @@ impl Agents {
     /// Checks that `signer` is the sender, and returns a function that finds the other agents.
     pub fn check_senders(
         &self,
-        configuration: &Configuration,
+        routing @ Routing { configuration, .. }: Routing,
         signer: AccountId,
     ) -> Result<impl Fn(&Institution) -> Result<Option<AccountId>, Rejection>, Rejection> {
         for sender in &self.senders {
-            let member =
-                sender.find_member(configuration, signer, sender.clearing_system.as_deref())?;
+            let member = sender.find_member(routing, signer, sender.clearing_system.as_deref())?;
             if member != Some(signer) {
                 let detail = format!("the debtor bank {sender} is not the signing member {signer}");
                 return Err(Rejection::new(Reason::Forbidden, detail));
@@ -182,16 +225,16 @@ impl Agents {
         let signer_system = (self.senders.iter())
             .filter(|sender| sender.find_by_clearing_id(configuration) == Some(signer))
             .find_map(|sender| sender.clearing_system.as_deref());
-        Ok(move |agent: &Institution| agent.find_member(configuration, signer, signer_system))
+        Ok(move |agent: &Institution| agent.find_member(routing, signer, signer_system))
     }
 
     /// Checks that `signer` is the debtor, and returns the creditor.
     pub fn resolve_creditor(
         &self,
-        configuration: &Configuration,
+        routing @ Routing { configuration, .. }: Routing,
         signer: AccountId,
     ) -> Result<AccountId, Rejection> {
-        let find_member = self.check_senders(configuration, signer)?;
+        let find_member = self.check_senders(routing, signer)?;
         let next_agent = self.find_next_agent(|agent| find_member(agent) == Ok(Some(signer)))?;
         // `To` is the transport's address, which is the network's in many schemes.
         let has_instructed_agent = self.receivers.iter().any(|agent| agent.role != "To");
@@ -203,9 +246,11 @@ impl Agents {
         };
         let receivers = self.receivers.iter().filter(|agent| !is_network(agent));
         let mut receivers = next_agent.into_iter().chain(receivers);
-        let first = receivers.next().expect("without an InstdAgt, the chain is not empty");
+        let first = receivers.next().ok_or_else(|| {
+            reject_malformed("no Assgne, InstdAgt or AppHdr/To names the receiving bank")
+        })?;
         let creditor = find_member(first)?.ok_or_else(|| {
-            let detail = format!("the creditor bank {first} is not a member");
+            let detail = format!("the creditor bank {first} is not a member or in the directory");
             Rejection::new(Reason::UnknownCreditor, detail)
         })?;
         receivers.find(|other| find_member(other) != Ok(Some(creditor))).map_or(
@@ -215,6 +260,16 @@ impl Agents {
                 Err(Rejection::new(Reason::IncorrectAgent, detail))
             },
         )
+    }
+
+    /// Returns the directory's entry of the debtor's bank, if `signer` settles for it.
+    pub fn find_indirect_debtor<'a>(
+        &self,
+        routing: Routing<'a>,
+        signer: AccountId,
+    ) -> Option<&'a DirectoryEntry> {
+        let mut agents = self.debtor.iter().chain(&self.senders);
+        agents.find_map(|agent| agent.find_in_directory(routing).filter(|x| x.member == signer))
     }
 
     /// Returns the agent after the signer. A signer that is not in the chain follows `DbtrAgt`, and
@@ -314,8 +369,31 @@ impl Institution {
         self.bic.is_some() || self.clearing_id.is_some()
     }
 
-    /// A BIC is unique worldwide and a clearing id only within its system, so the BIC decides.
+    /// Returns the member that this agent is, or else the one that settles for it.
     fn find_member(
+        &self,
+        routing: Routing,
+        signer: AccountId,
+        signer_system: Option<&str>,
+    ) -> Result<Option<AccountId>, Rejection> {
+        let member = self.find_direct_member(routing.configuration, signer, signer_system)?;
+        Ok(member.or_else(|| Some(self.find_in_directory(routing)?.member)))
+    }
+
+    /// A clearing id is unique only within its system, so the directory has it as `SYSTEM/ID` if the
+    /// message names a system other than the network.
+    fn find_in_directory<'a>(&self, routing: Routing<'a>) -> Option<&'a DirectoryEntry> {
+        let (configuration, date) = (routing.configuration, routing.business_date?);
+        let system = self.clearing_system.as_ref().filter(|x| **x != configuration.network_name);
+        let identifier = match (&self.bic, system, &self.clearing_id) {
+            (None, Some(system), Some(id)) => &format!("{system}/{id}"),
+            (bic, _, id) => bic.as_ref().or(id.as_ref())?,
+        };
+        configuration.directory.find_entry(identifier, date)
+    }
+
+    /// A BIC is unique worldwide and a clearing id only within its system, so the BIC decides.
+    fn find_direct_member(
         &self,
         configuration: &Configuration,
         signer: AccountId,

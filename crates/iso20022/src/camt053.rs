@@ -1,18 +1,62 @@
-//! The statement, camt.053.001.08, with one `Stmt` for each currency.
+//! The statement, camt.053.001.08, and its relatives camt.052 and camt.054. Each has one section for
+//! each currency.
 
-use std::io::{BufWriter, Result, Write};
+use std::io::{BufWriter, Error, Result, Write};
 
 use pelham_crypto::hash_value;
 use pelham_types::{
-    Account, AccountId, Configuration, Currency, Digest, Entry, Height, OPERATOR, ReferenceHashes,
-    TransferId, client_protocol::Cursor,
+    AccountId, Configuration, Currency, Digest, Entry, Height, OPERATOR, ReferenceHashes,
+    client_protocol::Cursor,
 };
 
 use crate::{
-    BankReferences, format_ledger_reference, format_time,
-    message_type::MessageType,
-    writer::{MAX_REFERENCE_LENGTH, XmlWriter},
+    BankReferences,
+    cash_entry::write_entry,
+    format_date, format_ledger_reference, format_time,
+    writer::{XmlWriter, fits_schema},
 };
+
+/// The largest `PgNb`.
+const MAX_PAGE_NUMBER: u32 = 99_999;
+
+/// A document about an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DocumentType {
+    /// A camt.052: the period is not over, so its last balance is an interim one.
+    Report,
+    /// A camt.053.
+    Statement,
+    /// A camt.054, which has no balances.
+    Notification,
+}
+
+/// The numbers and the sums, in minor units, of one currency's entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names document the fields")]
+pub struct Totals {
+    pub credit_count: u64,
+    pub credit_sum: i128,
+    pub debit_count: u64,
+    pub debit_sum: i128,
+}
+
+/// The position of a document within its statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// Counts from 1.
+    pub number: u32,
+    /// The first and the last height of all pages together.
+    pub heights: (Height, Height),
+}
+
+/// The business day that a statement covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BusinessDay {
+    /// In days since 1970-01-01.
+    pub date: u32,
+    /// Counts the closed days from 1, without gaps. `None` while the day is open.
+    pub sequence_number: Option<u64>,
+}
 
 /// The ledger's state at one end of a statement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,8 +67,9 @@ pub struct Boundary {
     pub time_ms: u64,
     /// The digest of the certified header, or the network id at height 0.
     pub header_digest: Digest,
-    /// The member's balances in minor units, in the configuration's order of the currencies.
-    pub balances: Vec<i64>,
+    /// The member's balances in minor units, in the configuration's order of the currencies. The
+    /// operator's are the sums of all members'.
+    pub balances: Vec<i128>,
 }
 
 /// An entry in which the member is debtor or creditor. A statement has only settled ones.
@@ -34,6 +79,8 @@ pub struct Booking {
     pub location: Cursor,
     /// The block's Unix time.
     pub time_ms: u64,
+    /// The business date in days since 1970-01-01, if the network has a cut-over.
+    pub business_date: Option<u32>,
     /// The entry.
     pub entry: Entry,
     /// The references that the debtor sent.
@@ -53,6 +100,12 @@ pub struct Scope<'a> {
     pub closing: &'a Boundary,
     /// The first and the last Unix millisecond of the period that the statement is for.
     pub period_ms: (u64, u64),
+    /// The totals between `opening` and `closing`, in the configuration's order of the currencies.
+    pub totals: &'a [Totals],
+    /// The part of the statement that lies between `opening` and `closing`.
+    pub page: Page,
+    /// Present if the statement is for a business day.
+    pub business_day: Option<BusinessDay>,
 }
 
 impl Booking {
@@ -61,9 +114,11 @@ impl Booking {
         self.references.to_references().iter_ids().any(|(_, id)| id == self.entry.instruction.id)
     }
 
-    /// Returns the change of `member`'s balance in minor units.
+    /// Returns the change of `member`'s balance in minor units. For the operator, it is that of all
+    /// balances together.
     pub fn get_balance_change(&self, member: AccountId) -> i64 {
-        let postings = self.entry.get_postings().filter(|posting| posting.account == member);
+        let postings = self.entry.get_postings();
+        let postings = postings.filter(|posting| [posting.account, OPERATOR].contains(&member));
         postings.map(|posting| posting.amount).sum()
     }
 
@@ -75,6 +130,45 @@ impl Booking {
         }
         let message_id = self.references.message_id.as_deref();
         self.references.to_references().compute_hashes(debtor, instruction.id, message_id)
+    }
+}
+
+impl Totals {
+    /// Counts one change of the balance.
+    pub fn add_change(&mut self, change: i64) {
+        let (count, sum) = match change < 0 {
+            true => (&mut self.debit_count, &mut self.debit_sum),
+            false => (&mut self.credit_count, &mut self.credit_sum),
+        };
+        *count += 1;
+        *sum += i128::from(change.unsigned_abs());
+    }
+
+    /// Returns the change of the balance.
+    pub fn get_net_change(&self) -> i128 {
+        self.credit_sum - self.debit_sum
+    }
+}
+
+impl DocumentType {
+    /// Returns the message type, and the names of its body, of a section, and of a section's
+    /// pagination and note.
+    fn list_names(self) -> [&'static str; 5] {
+        match self {
+            Self::Report => {
+                ["camt.052.001.08", "BkToCstmrAcctRpt", "Rpt", "RptPgntn", "AddtlRptInf"]
+            }
+            Self::Statement => {
+                ["camt.053.001.08", "BkToCstmrStmt", "Stmt", "StmtPgntn", "AddtlStmtInf"]
+            }
+            Self::Notification => [
+                "camt.054.001.08",
+                "BkToCstmrDbtCdtNtfctn",
+                "Ntfctn",
+                "NtfctnPgntn",
+                "AddtlNtfctnInf",
+            ],
+        }
     }
 }
 
@@ -97,51 +191,108 @@ impl Write for HashWriter {
 /// of all currencies in ledger order, so they need not fit in memory.
 pub fn write_statement<I: Iterator<Item = Result<Booking>>>(
     output: impl Write,
+    document_type: DocumentType,
     scope: Scope,
     read_bookings: impl Fn() -> I,
 ) -> Result<()> {
+    if scope.page.number > MAX_PAGE_NUMBER {
+        return Err(Error::other("ISO 20022 allows 99,999 pages; use a higher limit"));
+    }
     let mut hasher = BufWriter::new(HashWriter(Digest::ZERO));
-    write_document(&mut hasher, scope, "", &read_bookings)?;
+    write_document(&mut hasher, document_type, scope, "", &read_bookings)?;
     let hash = hasher.into_inner()?.0.to_string();
-    write_document(output, scope, &hash[..8], &read_bookings)
+    write_document(output, document_type, scope, &hash[..8], &read_bookings)
+}
+
+/// Writes the camt.054 that tells `member` of one settled entry.
+pub fn write_notification(
+    output: impl Write,
+    (configuration, member): (&Configuration, AccountId),
+    booking: &Booking,
+) -> Result<()> {
+    let currency = configuration.find_display_currency(booking.entry.instruction.currency);
+    let id = format!("{member}-{}", format_ledger_reference(booking.location));
+    let [type_name, body_name, section_name, ..] = DocumentType::Notification.list_names();
+    let mut xml = XmlWriter::start_document(output, type_name)?;
+    xml.write_nested(body_name, |xml| {
+        xml.write_group_header(&id, booking.time_ms)?;
+        xml.write_nested(section_name, |xml| {
+            xml.write_limited("Id", &id, 35)?;
+            write_account(xml, (configuration, member), currency)?;
+            xml.write_nested("Ntry", |xml| {
+                write_entry(xml, (configuration, member), currency, booking)
+            })
+        })
+    })?;
+    xml.finish_document()
 }
 
 fn write_document<I: Iterator<Item = Result<Booking>>>(
     output: impl Write,
+    document_type: DocumentType,
     scope: Scope,
     content_hash: &str,
     read_bookings: impl Fn() -> I,
 ) -> Result<()> {
-    let Scope { configuration, member, opening, closing, period_ms: (start_ms, end_ms) } = scope;
-    let id = format!("{member}-{}-{}", opening.height + 1, closing.height);
-    let mut xml = XmlWriter::start_document(output, "camt.053.001.08")?;
-    xml.open_path("BkToCstmrStmt")?;
+    let Scope {
+        configuration, member, opening, closing, period_ms: (start_ms, end_ms), page, ..
+    } = scope;
+    let [type_name, body_name, section_name, pagination_name, note_name] =
+        document_type.list_names();
+    let (owner, is_last_page) = ((configuration, member), closing.height == page.heights.1);
+    let mut xml = XmlWriter::start_document(output, type_name)?;
+    xml.open_path(body_name)?;
     // The period's end, not the clock, makes a range's statement reproducible.
-    xml.write_group_header(&format!("{id}-{content_hash}"), end_ms)?;
+    let message_id = format!("{member}-{}-{}-{content_hash}", opening.height + 1, closing.height);
+    xml.write_group_header(&message_id, end_ms)?;
     for (index, &currency) in configuration.currencies.iter().enumerate() {
-        xml.open_path("Stmt")?;
-        xml.write_limited("Id", &format!("{id}-{}", currency.code), 35)?;
+        xml.open_path(section_name)?;
+        let id = format!("{member}-{}-{}-{}", page.heights.0, page.heights.1, currency.code);
+        xml.write_limited("Id", &id, 35)?;
+        xml.write_nested(pagination_name, |xml| {
+            xml.write_text("PgNb", &page.number.to_string())?;
+            xml.write_text("LastPgInd", &is_last_page.to_string())
+        })?;
+        if let Some(number) = scope.business_day.and_then(|day| day.sequence_number) {
+            xml.write_text("ElctrncSeqNb", &number.to_string())?;
+        }
         xml.write_nested("FrToDt", |xml| {
             xml.write_text("FrDtTm", &format_time(start_ms))?;
             xml.write_text("ToDtTm", &format_time(end_ms))
         })?;
-        write_account(&mut xml, scope, currency)?;
-        write_balance(&mut xml, "OPBD", currency, opening.balances[index], start_ms)?;
-        write_balance(&mut xml, "CLBD", currency, closing.balances[index], end_ms)?;
+        write_account(&mut xml, owner, currency)?;
+        if document_type != DocumentType::Notification {
+            let is_final = is_last_page && document_type == DocumentType::Statement;
+            for (type_code, boundary, time_ms) in [
+                (if page.number == 1 { "OPBD" } else { "ITBD" }, opening, start_ms),
+                (if is_final { "CLBD" } else { "ITBD" }, closing, end_ms),
+            ] {
+                xml.write_nested("Bal", |xml| {
+                    xml.write_text("Tp/CdOrPrtry/Cd", type_code)?;
+                    xml.write_amount(currency, boundary.balances[index])?;
+                    xml.write_text("CdtDbtInd", "CRDT")?;
+                    match scope.business_day.filter(|_| type_code != "ITBD") {
+                        Some(day) => xml.write_text("Dt/Dt", &format_date(day.date)),
+                        None => xml.write_text("Dt/DtTm", &format_time(time_ms)),
+                    }
+                })?;
+            }
+        }
+        xml.write_nested("TxsSummry", |xml| write_totals(xml, currency, scope.totals[index]))?;
         for booking in read_bookings() {
             let booking = booking?;
             if booking.entry.instruction.currency == currency.code {
-                xml.write_nested("Ntry", |xml| write_entry(xml, scope, currency, &booking))?;
+                xml.write_nested("Ntry", |xml| write_entry(xml, owner, currency, &booking))?;
             }
         }
         let note = format!(
             "Opening: height {}, header {}. Closing: height {}, header {}.",
             opening.height, opening.header_digest, closing.height, closing.header_digest
         );
-        xml.write_text("AddtlStmtInf", &note)?;
-        xml.close_path("Stmt")?;
+        xml.write_text(note_name, &note)?;
+        xml.close_path(section_name)?;
     }
-    xml.close_path("BkToCstmrStmt")?;
+    xml.close_path(body_name)?;
     xml.finish_document()
 }
 
@@ -150,140 +301,38 @@ pub(crate) fn format_account_id(member: AccountId, currency: Currency) -> String
     format!("{member}-{}", currency.code)
 }
 
-fn write_account(xml: &mut XmlWriter<impl Write>, scope: Scope, currency: Currency) -> Result<()> {
+fn write_account(
+    xml: &mut XmlWriter<impl Write>,
+    (configuration, member): (&Configuration, AccountId),
+    currency: Currency,
+) -> Result<()> {
     xml.write_nested("Acct", |xml| {
-        xml.write_text("Id/Othr/Id", &format_account_id(scope.member, currency))?;
+        xml.write_text("Id/Othr/Id", &format_account_id(member, currency))?;
         xml.write_text("Ccy", &currency.code.to_string())?;
-        let owner = scope.configuration.get_account(scope.member);
+        let owner = configuration.get_account(member);
         owner.map_or(Ok(()), |account| xml.write_limited("Ownr/Nm", &account.name, 140))
     })
 }
 
-fn write_balance(
-    xml: &mut XmlWriter<impl Write>,
-    type_code: &str,
-    currency: Currency,
-    minor_units: i64,
-    time_ms: u64,
-) -> Result<()> {
-    xml.write_nested("Bal", |xml| {
-        xml.write_text("Tp/CdOrPrtry/Cd", type_code)?;
-        xml.write_amount(currency, minor_units)?;
-        xml.write_text("CdtDbtInd", "CRDT")?;
-        xml.write_text("Dt/DtTm", &format_time(time_ms))
-    })
-}
-
-fn write_entry(
-    xml: &mut XmlWriter<impl Write>,
-    scope: Scope,
-    currency: Currency,
-    booking: &Booking,
-) -> Result<()> {
-    let change = booking.get_balance_change(scope.member);
-    let (references, is_return) = (&booking.references, booking.references.original_id.is_some());
-    let indicator = if change < 0 { "DBIT" } else { "CRDT" };
-    // A return has the family of the payment that it reverses.
-    let family = if (change < 0) == is_return { "RCDT" } else { "ICDT" };
-    // Nothing tells whether a customer's payment is domestic, cross-border or in a scheme.
-    let sub_family = match references.has_type(MessageType::CustomerTransfer) {
-        true => "OTHR",
-        false if is_return => "RRTN",
-        false => "FICT",
-    };
-    let time = format_time(booking.time_ms);
-    // A transfer id is unique only for its debtor, so the location is the ledger's reference.
-    let reference = format_ledger_reference(booking.location);
-    xml.write_text("NtryRef", &reference)?;
-    xml.write_amount(currency, change.abs())?;
-    xml.write_text("CdtDbtInd", indicator)?;
-    xml.write_text("Sts/Cd", "BOOK")?;
-    xml.write_text("BookgDt/DtTm", &time)?;
-    xml.write_text("ValDt/DtTm", &time)?;
-    xml.write_text("AcctSvcrRef", &reference)?;
-    match booking.entry.debtor {
-        OPERATOR => xml.write_nested("BkTxCd/Prtry", |xml| {
-            xml.write_text("Cd", if change < 0 { "DEFUNDING" } else { "FUNDING" })?;
-            xml.write_text("Issr", "PELHAM")
-        })?,
-        _ => xml.write_nested("BkTxCd/Domn", |xml| {
-            xml.write_text("Cd", "PMNT")?;
-            xml.write_nested("Fmly", |xml| {
-                xml.write_text("Cd", family)?;
-                xml.write_text("SubFmlyCd", sub_family)
+/// Omits a sum that has more digits than the schema allows.
+fn write_totals(xml: &mut XmlWriter<impl Write>, currency: Currency, totals: Totals) -> Result<()> {
+    let Totals { credit_count, credit_sum, debit_count, debit_sum } = totals;
+    let format_sum = |sum: i128| Some(currency.format_amount(sum)).filter(|text| fits_schema(text));
+    let net_change = totals.get_net_change();
+    for (name, count, sum, net_amount) in [
+        ("TtlNtries", credit_count + debit_count, credit_sum + debit_sum, Some(net_change.abs())),
+        ("TtlCdtNtries", credit_count, credit_sum, None),
+        ("TtlDbtNtries", debit_count, debit_sum, None),
+    ] {
+        xml.write_nested(name, |xml| {
+            xml.write_text("NbOfNtries", &count.to_string())?;
+            format_sum(sum).map_or(Ok(()), |text| xml.write_text("Sum", &text))?;
+            let Some(text) = net_amount.and_then(format_sum) else { return Ok(()) };
+            xml.write_nested("TtlNetNtry", |xml| {
+                xml.write_text("Amt", &text)?;
+                xml.write_text("CdtDbtInd", if net_change < 0 { "DBIT" } else { "CRDT" })
             })
-        })?,
+        })?;
     }
-    xml.write_nested("NtryDtls/TxDtls", |xml| {
-        write_references(xml, &reference, booking.entry.instruction.id, references)?;
-        xml.write_amount(currency, change.abs())?;
-        xml.write_text("CdtDbtInd", indicator)?;
-        write_agents(xml, scope.configuration, &booking.entry)?;
-        if let Some(reason) = references.reason.as_ref().filter(|_| is_return) {
-            let is_code = reason.len() == 4 && !references.has_proprietary_reason;
-            let path = if is_code { "RtrInf/Rsn/Cd" } else { "RtrInf/Rsn/Prtry" };
-            xml.write_reference(path, &references.reason)?;
-        }
-        references.reference.iter().try_for_each(|text| xml.write_limited("AddtlTxInf", text, 500))
-    })
-}
-
-fn write_references(
-    xml: &mut XmlWriter<impl Write>,
-    ledger_reference: &str,
-    id: TransferId,
-    references: &BankReferences,
-) -> Result<()> {
-    let BankReferences { reference, transaction_id, uetr, original_id, .. } = references;
-    xml.write_nested("Refs", |xml| {
-        xml.write_reference("MsgId", &references.message_id)?;
-        xml.write_text("AcctSvcrRef", ledger_reference)?;
-        xml.write_reference("InstrId", &references.instruction_id)?;
-        xml.write_reference("EndToEndId", &references.end_to_end_id)?;
-        xml.write_uetr("UETR", uetr.as_ref().and_then(|text| text.parse().ok()).unwrap_or(id))?;
-        xml.write_reference(
-            "TxId",
-            if transaction_id.is_some() { transaction_id } else { reference },
-        )?;
-        xml.write_text("ClrSysRef", ledger_reference)?;
-        for (name, text) in [
-            ("TRANSFER-ID", Some(id.simple().to_string())),
-            ("ORIGINAL-TRANSFER-ID", original_id.as_ref().map(|text| text.replace('-', ""))),
-            ("RETURN-ID", references.return_id.clone()),
-        ] {
-            if text.as_ref().is_some_and(|text| text.chars().count() <= MAX_REFERENCE_LENGTH) {
-                xml.write_nested("Prtry", |xml| {
-                    xml.write_text("Tp", name)?;
-                    xml.write_reference("Ref", &text)
-                })?;
-            }
-        }
-        Ok(())
-    })
-}
-
-fn write_agents(
-    xml: &mut XmlWriter<impl Write>,
-    configuration: &Configuration,
-    entry: &Entry,
-) -> Result<()> {
-    let Entry { debtor, instruction, .. } = *entry;
-    xml.write_nested("RltdAgts", |xml| {
-        for (path, index) in
-            [("InstgAgt/FinInstnId", debtor), ("InstdAgt/FinInstnId", instruction.creditor)]
-        {
-            if let Some(member) = configuration.members.get(usize::from(index)) {
-                xml.write_nested(path, |xml| write_institution(xml, member))?;
-            } else if index != OPERATOR {
-                xml.write_nested(path, |xml| xml.write_text("Othr/Id", &index.to_string()))?;
-            }
-        }
-        Ok(())
-    })
-}
-
-fn write_institution(xml: &mut XmlWriter<impl Write>, member: &Account) -> Result<()> {
-    member.bic.iter().try_for_each(|bic| xml.write_text("BICFI", &bic.to_ascii_uppercase()))?;
-    member.clearing_id.iter().try_for_each(|id| xml.write_limited("ClrSysMmbId/MmbId", id, 35))?;
-    xml.write_limited("Nm", &member.name, 140)
+    Ok(())
 }

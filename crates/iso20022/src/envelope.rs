@@ -47,18 +47,36 @@ impl<'a, 'input> Envelope<'a, 'input> {
     /// Finds the only supported message, at any depth. A credit transfer is found beside other types
     /// too, because release 0.1.0 may have paid it. [`Self::check_content`] then refuses it.
     pub fn locate_parts(document: &'a Document<'input>) -> Result<Self, MessageError> {
-        let headers =
-            document.descendants().filter(|node| matches!(get_name(*node), "GrpHdr" | "Assgnmt"));
+        let headers = document
+            .descendants()
+            .filter(|node| matches!(get_name(*node), "GrpHdr" | "Assgnmt" | "MsgHdr"));
         let (transfers, others): (Vec<_>, Vec<_>) = (headers.filter_map(Self::from_header))
             .partition(|candidate| candidate.message_type.is_credit_transfer());
         let mut candidates = if transfers.is_empty() { others } else { transfers };
-        let envelope = candidates.pop().ok_or(MessageError::UnsupportedType)?;
+        let envelope = candidates.pop().or_else(|| Self::locate_other(document));
+        let envelope = envelope.ok_or(MessageError::UnsupportedType)?;
         if !candidates.is_empty() {
             return Err(MessageError::SeveralMessages);
         }
         let application_header =
             iter_outside(envelope.body).find(|node| is_application_header(*node));
         Ok(Self { application_header, ..envelope })
+    }
+
+    /// Finds the first `Document` whose namespace names a type without a [`MessageType`] of its own.
+    fn locate_other(document: &'a Document<'input>) -> Option<Self> {
+        document.descendants().filter(|node| get_name(*node) == "Document").find_map(|parent| {
+            let body = parent.first_element_child().filter(|body| get_name(*body) != "Document")?;
+            let name = find_message_name(body.tag_name().namespace()?)?;
+            let is_known = MessageType::ALL.iter().any(|item| name.starts_with(item.get_name()));
+            Some(Self {
+                name: name.to_owned(),
+                message_type: MessageType::Other,
+                body,
+                group_header: body.first_element_child().filter(|_| !is_known)?,
+                application_header: None,
+            })
+        })
     }
 
     /// Takes the type from the namespace, or else, without a version, from the parent's name.
@@ -84,9 +102,19 @@ impl<'a, 'input> Envelope<'a, 'input> {
         })
     }
 
-    /// Returns `MsgId` or `Assgnmt/Id`.
+    /// Returns the message type without its version, such as `pacs.008`.
+    pub fn get_type_name(&self) -> &str {
+        &self.name[.."pacs.008".len()]
+    }
+
+    /// Returns `MsgId` or `Assgnmt/Id`. Another type may also have only the header's `BizMsgIdr`.
     pub fn find_message_id(&self) -> Option<String> {
-        find_text(self.group_header, self.message_type.get_header_names().1)
+        let id = find_text(self.group_header, self.message_type.get_header_names().1);
+        if id.is_some() || self.message_type != MessageType::Other {
+            return id;
+        }
+        (find_text(self.body, "Assgnmt/Id").or_else(|| find_text(self.body, "MsgId/Id")))
+            .or_else(|| find_text(self.application_header?, "BizMsgIdr"))
     }
 
     /// Returns the transactions' elements, in document order.
@@ -102,9 +130,10 @@ impl<'a, 'input> Envelope<'a, 'input> {
     /// Checks that the message is the whole content of the document, and that its element
     /// name, its namespace and the application header agree on its type.
     pub fn check_content(&self) -> Result<(), Rejection> {
-        let own_type = self.message_type.get_name();
+        let own_type = self.get_type_name();
         let body_name = get_name(self.body);
-        if MessageType::from_body_name(body_name) != Some(self.message_type) {
+        if MessageType::from_body_name(body_name).unwrap_or(MessageType::Other) != self.message_type
+        {
             return Err(reject_malformed(format!("{body_name} is not the body of a {own_type}")));
         }
         for name in ["MsgDefIdr", "MsgName"] {
@@ -136,7 +165,7 @@ impl<'a, 'input> Envelope<'a, 'input> {
     fn is_foreign(&self, element: Node) -> bool {
         let name = get_name(element);
         let is_other_type = (element.tag_name().namespace().and_then(find_message_name))
-            .is_some_and(|other| !other.starts_with(self.message_type.get_name()));
+            .is_some_and(|other| !other.starts_with(self.get_type_name()));
         if element == self.body || element == self.group_header {
             return is_other_type;
         }

@@ -1,5 +1,5 @@
-//! ISO 20022 messages, without I/O: pacs.008, pacs.009, pacs.004, pacs.028, camt.056 and camt.029
-//! in, pacs.002 and camt.053 out.
+//! ISO 20022 messages, without I/O: payments, answers, inquiries, notices and liquidity transfers in,
+//! status reports and statements out.
 //!
 //! [`Request::parse`] accepts every version, in any envelope. Each element that bears on settlement
 //! is honored or refused, and the others go to the receiving bank.
@@ -8,10 +8,13 @@
 
 mod agents;
 mod amounts;
+mod answer;
 mod bank_references;
 pub mod camt053;
+mod cash_entry;
 mod document;
 mod envelope;
+mod liquidity;
 mod message;
 mod message_type;
 mod method;
@@ -29,19 +32,22 @@ mod structure;
 mod transaction;
 mod writer;
 
+pub use agents::Routing;
+pub use answer::Answer;
 pub use bank_references::{BankReferences, format_return_reference, parse_return_reference};
 pub use document::MAX_MESSAGE_BYTES;
 pub use envelope::scan_identity;
+pub use liquidity::{Funding, LiquidityTransfer};
 pub use message::{Message, MessageError};
 pub use message_type::CREDIT_TRANSFER_TYPES;
 pub use notice::Notice;
 pub use original::OriginalPayment;
-pub use payment::Payment;
+pub use payment::{Payment, parse_positive_amount};
 pub use reason::{Reason, Rejection};
 pub use references::{
     IdElement, References, derive_custom_id, derive_fallback_id, derive_return_id,
 };
 pub use request::Request;
 pub use status_request::{StatusQuery, StatusRequest};
-pub use transaction::Transaction;
-pub use writer::{format_ledger_reference, format_time};
+pub use transaction::{DEFAULT_ANSWER_TIMEOUT_MS, SchemeRequest, Transaction};
+pub use writer::{format_date, format_ledger_reference, format_time, parse_date};

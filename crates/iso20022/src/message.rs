@@ -53,9 +53,11 @@ pub enum MessageError {
     Doctype,
     #[error("the message is not well-formed XML: {0}")]
     NotWellFormed(String),
-    #[error("the document holds no pacs.008, pacs.009, pacs.004, pacs.028, camt.056 or camt.029")]
+    #[error(
+        "the document holds no ISO 20022 message; its Document needs the namespace of its type"
+    )]
     UnsupportedType,
-    #[error("a {0} moves no money")]
+    #[error("a {0} is no pacs.008, pacs.009 or pacs.004")]
     NoPayment(String),
     #[error("the document holds more than one message; submit each by itself")]
     SeveralMessages,
@@ -142,7 +144,7 @@ fn build_frames(envelope: &Envelope, transactions: &[Transaction]) -> Option<[Fr
     Some([false, true].map(build))
 }
 
-fn check_transaction_count(header: Node, actual: usize) -> Result<(), MessageError> {
+pub(crate) fn check_transaction_count(header: Node, actual: usize) -> Result<(), MessageError> {
     if actual > MAX_TRANSACTION_COUNT {
         let (name, limit) = ("transactions", MAX_TRANSACTION_COUNT);
         return Err(MessageError::LimitExceeded { name, limit });

@@ -11,16 +11,23 @@ pub(crate) enum MessageType {
     StatusRequest,
     CancellationRequest,
     Resolution,
+    StatusReport,
+    LiquidityTransfer,
+    /// Any type that this program does not interpret.
+    Other,
 }
 
 impl MessageType {
-    pub const ALL: [Self; 6] = [
+    /// The types with a name.
+    pub const ALL: [Self; 8] = [
         Self::CustomerTransfer,
         Self::InstitutionTransfer,
         Self::Return,
         Self::StatusRequest,
         Self::CancellationRequest,
         Self::Resolution,
+        Self::StatusReport,
+        Self::LiquidityTransfer,
     ];
 
     /// Returns the type whose `Document` has a child with `element_name`.
@@ -32,6 +39,8 @@ impl MessageType {
             "FIToFIPmtStsReq" => Some(Self::StatusRequest),
             "FIToFIPmtCxlReq" => Some(Self::CancellationRequest),
             "RsltnOfInvstgtn" => Some(Self::Resolution),
+            "FIToFIPmtStsRpt" => Some(Self::StatusReport),
+            "LqdtyCdtTrf" => Some(Self::LiquidityTransfer),
             _ => None,
         }
     }
@@ -44,6 +53,9 @@ impl MessageType {
             Self::StatusRequest => "pacs.028",
             Self::CancellationRequest => "camt.056",
             Self::Resolution => "camt.029",
+            Self::StatusReport => "pacs.002",
+            Self::LiquidityTransfer => "camt.050",
+            Self::Other => "message",
         }
     }
 
@@ -57,7 +69,11 @@ impl MessageType {
 
     /// Returns the names of the body's first child and of the message's identifier in it.
     pub fn get_header_names(self) -> (&'static str, &'static str) {
-        if self.is_notice() { ("Assgnmt", "Id") } else { ("GrpHdr", "MsgId") }
+        match self {
+            Self::CancellationRequest | Self::Resolution => ("Assgnmt", "Id"),
+            Self::LiquidityTransfer => ("MsgHdr", "MsgId"),
+            _ => ("GrpHdr", "MsgId"),
+        }
     }
 
     /// Returns the names of the elements for the sending and the receiving bank.
@@ -72,6 +88,8 @@ impl MessageType {
             Self::Return | Self::StatusRequest => "TxInf",
             Self::CancellationRequest => "Undrlyg/TxInf",
             Self::Resolution => "CxlDtls/TxInfAndSts",
+            Self::StatusReport | Self::Other => "TxInfAndSts",
+            Self::LiquidityTransfer => "LqdtyCdtTrf",
         }
     }
 

@@ -61,6 +61,11 @@ pub(crate) fn check_payment_type(element: Node) -> Result<(), Rejection> {
     Ok(())
 }
 
+/// Returns whether a group header or a transaction has the local instrument of instant payments.
+pub(crate) fn is_instant(element: Node) -> bool {
+    find_text(element, "PmtTpInf/LclInstrm/Cd").is_some_and(|code| code == "INST")
+}
+
 fn reject_method(cause: &str) -> Result<(), Rejection> {
     let detail = format!("not a settlement instruction: {cause}");
     Err(Rejection::new(Reason::NotSettlementInstruction, detail))

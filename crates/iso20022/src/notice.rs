@@ -1,11 +1,11 @@
-//! A camt.056 or camt.029, which goes to another member and moves no money.
+//! A message that goes to another member and moves no money.
 
 use pelham_crypto::Digest;
-use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, input::is_placeholder};
+use pelham_types::{AccountId, MAX_PAYLOAD_BYTES, input::is_placeholder};
 
 use crate::{
     MessageError, OriginalPayment, Reason, Rejection,
-    agents::Agents,
+    agents::{Agents, Routing},
     document::{find_element, find_text, get_name, hash_content},
     envelope::Envelope,
     message_type::MessageType,
@@ -17,19 +17,22 @@ use crate::{
 const UNMATCHED_PARTS: [&str; 5] =
     ["ModDtls", "ClmNonRctDtls", "StmtDtls", "CrrctnTx", "OrgnlPmtInfAndSts"];
 
-/// A cancellation request or the resolution of an investigation.
+/// The types that order a payment, by their prefixes. Their delivery would look like an acceptance.
+const PAYMENT_ORDER_TYPES: [&str; 5] = ["pacs.", "pain.001", "pain.007", "pain.008", "camt.051"];
+
+/// A cancellation request, the resolution of an investigation, or any other message between two banks.
 #[derive(Debug)]
 pub struct Notice {
     /// The message type, such as `camt.056.001.08`.
     pub name: String,
     /// The same without its version.
-    pub type_name: &'static str,
-    /// `Assgnmt/Id`.
+    pub type_name: String,
+    /// `Assgnmt/Id` or `MsgId`.
     pub id: String,
     /// Whether this is a camt.056, whose sender is the payments' debtor.
     pub is_request: bool,
-    /// The payments that the notice is about. There is at least one. Release 0.2.0 also delivered
-    /// notices for which this is an error.
+    /// The payments that a camt.056 or camt.029 is about, which are at least one. Release 0.2.0 also
+    /// delivered notices for which this is an error.
     pub payments: Result<Vec<OriginalPayment>, Rejection>,
     /// Equal for two copies that differ only in envelope, formatting and `CreDtTm`.
     pub content_digest: Digest,
@@ -38,12 +41,7 @@ pub struct Notice {
 
 impl Notice {
     pub(crate) fn parse(envelope: Envelope) -> Result<Self, Rejection> {
-        let length = envelope.body.document().input_text().len();
-        if length > MAX_PAYLOAD_BYTES {
-            return Err(reject_malformed(format!(
-                "the notice has {length} bytes; the limit is 65536"
-            )));
-        }
+        check_length(&envelope)?;
         envelope.check_content().and_then(|()| check_structure(&envelope))?;
         let elements = envelope.list_transactions();
         let declared_count = find_text(envelope.body, "CtrlData/NbOfTxs");
@@ -59,7 +57,7 @@ impl Notice {
         let payments = parse_payments(&envelope, &elements);
         let select_rejection = |later: Rejection| payments.clone().err().unwrap_or(later);
         Ok(Self {
-            type_name: envelope.message_type.get_name(),
+            type_name: envelope.get_type_name().into(),
             id: id.ok_or_else(|| {
                 select_rejection(reject_malformed("Assgnmt/Id is absent or a placeholder"))
             })?,
@@ -71,17 +69,51 @@ impl Notice {
         })
     }
 
+    /// Reads only the type, the identifier and the two banks.
+    pub(crate) fn parse_other(envelope: Envelope) -> Result<Self, Rejection> {
+        let type_name = envelope.get_type_name().to_owned();
+        if envelope.message_type == MessageType::Other
+            && PAYMENT_ORDER_TYPES.iter().any(|prefix| type_name.starts_with(prefix))
+        {
+            let detail = format!("a {type_name} orders a payment that this ledger does not make");
+            return Err(reject_malformed(detail));
+        }
+        check_length(&envelope).and_then(|()| envelope.check_content())?;
+        let id = envelope.find_message_id().filter(|text| !is_placeholder(text));
+        Ok(Self {
+            type_name,
+            id: id.ok_or_else(|| {
+                reject_malformed("the message has no MsgId, Assgnmt/Id or AppHdr/BizMsgIdr")
+            })?,
+            is_request: false,
+            payments: Ok(Vec::new()),
+            content_digest: hash_content(envelope.body, &["CreDtTm"]),
+            agents: Agents::parse_other(&envelope),
+            name: envelope.name,
+        })
+    }
+
     /// Checks that `signer` is the assigner, and returns the assignee.
     pub fn resolve_receiver(
         &self,
-        configuration: &Configuration,
+        routing: Routing,
         signer: AccountId,
     ) -> Result<AccountId, Rejection> {
-        let receiver = self.agents.resolve_creditor(configuration, signer)?;
+        let receiver = self.agents.resolve_creditor(routing, signer)?;
         (receiver != signer).then_some(receiver).ok_or_else(|| {
-            Rejection::new(Reason::Forbidden, format!("Assgne is the signing member {signer}"))
+            Rejection::new(
+                Reason::Forbidden,
+                format!("the receiver is the signing member {signer}"),
+            )
         })
     }
+}
+
+fn check_length(envelope: &Envelope) -> Result<(), Rejection> {
+    let length = envelope.body.document().input_text().len();
+    (length <= MAX_PAYLOAD_BYTES).then_some(()).ok_or_else(|| {
+        reject_malformed(format!("the notice has {length} bytes; the limit is 65536"))
+    })
 }
 
 fn parse_payments(

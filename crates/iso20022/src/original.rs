@@ -40,7 +40,7 @@ impl OriginalPayment {
     /// Reads the transaction `element` of a message with `message_type`.
     pub(crate) fn parse(element: Node, message_type: MessageType) -> Result<Self, Rejection> {
         let location_name = match message_type {
-            MessageType::StatusRequest => "ClrSysRef",
+            MessageType::StatusRequest | MessageType::StatusReport => "ClrSysRef",
             _ => "OrgnlClrSysRef",
         };
         let parse_amount_element = |path| {

@@ -5,7 +5,9 @@ use std::io::{Result, Write};
 use pelham_types::{TransferId, client_protocol::Cursor};
 
 use crate::{
-    Reason, References, Rejection, format_ledger_reference, format_time,
+    Reason, References, Rejection, format_date, format_ledger_reference, format_time,
+    liquidity::write_receipt,
+    message_type::MessageType,
     writer::{MAX_REFERENCE_LENGTH, XmlWriter},
 };
 
@@ -23,7 +25,7 @@ const LOST_NOTICE_KEY_DETAIL: &str = "nothing was sent again; the key of the ear
 /// Suffices for the report of one settled transaction.
 const TYPICAL_REPORT_BYTES: usize = 1280;
 
-const STATUS_CODES: [&str; 4] = ["ACSC", "ACTC", "PDNG", "RJCT"];
+const STATUS_CODES: [&str; 5] = ["ACSC", "ACTC", "ACSP", "PDNG", "RJCT"];
 
 /// A transaction's status.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +42,14 @@ pub enum Status {
         /// The entry's height and position.
         location: Cursor,
     },
+    /// ACSP: a verified certificate proves that the payment is reserved or queued. It is not paid, and
+    /// gets exactly one final status.
+    Open {
+        /// The first entry's height and position.
+        location: Cursor,
+        /// Whether it waits for funds, and not for its creditor or the other legs of its link.
+        is_queued: bool,
+    },
     /// PDNG: the outcome is unknown. Submitting the same message again is safe.
     Pending,
     /// RJCT.
@@ -51,8 +61,10 @@ pub enum Status {
 pub struct Original {
     /// The entry's height and position.
     pub location: Cursor,
-    /// Why the ledger rejected it, or `None` if it settled.
+    /// Why the ledger rejected it, or `None` if it settled or is open.
     pub reason: Option<Reason>,
+    /// Whether it is reserved or queued.
+    pub is_open: bool,
 }
 
 /// The answer to one transaction.
@@ -70,7 +82,9 @@ pub struct TransactionStatus {
     pub is_content_unverified: bool,
     /// With a rejection: the other instruction that has the transfer id or another reference.
     pub original: Option<Original>,
-    /// Present in the answer to a pacs.028.
+    /// The business date of a settlement, in days since 1970-01-01, if the network has a cut-over.
+    pub business_date: Option<u32>,
+    /// Present in the answer to a pacs.028 or a pacs.002.
     pub inquiry: Option<Box<Inquiry>>,
 }
 
@@ -104,8 +118,19 @@ impl Status {
         match self {
             Self::Settled { .. } => "ACSC",
             Self::Delivered { .. } => "ACTC",
+            Self::Open { .. } => "ACSP",
             Self::Pending => "PDNG",
             Self::Rejected(_) => "RJCT",
+        }
+    }
+
+    /// Returns the location of the entry that a status other than a rejection is about.
+    pub fn get_location(&self) -> Option<Cursor> {
+        match *self {
+            Self::Settled { location, .. }
+            | Self::Delivered { location }
+            | Self::Open { location, .. } => Some(location),
+            Self::Pending | Self::Rejected(_) => None,
         }
     }
 }
@@ -120,6 +145,7 @@ impl TransactionStatus {
             is_repeat: false,
             is_content_unverified: false,
             original: None,
+            business_date: None,
             inquiry: None,
         }
     }
@@ -131,10 +157,12 @@ impl TransactionStatus {
 }
 
 impl Original {
-    /// Returns `ORIGINAL-ACSC`, or `ORIGINAL-RJCT-` and the reason's code.
+    /// Returns `ORIGINAL-ACSC`, `ORIGINAL-ACSP`, or `ORIGINAL-RJCT-` and the reason's code.
     pub fn format_code(&self) -> String {
-        self.reason
-            .map_or("ORIGINAL-ACSC".into(), |reason| format!("ORIGINAL-RJCT-{}", reason.get_code()))
+        match self.reason {
+            Some(reason) => format!("ORIGINAL-RJCT-{}", reason.get_code()),
+            None => if self.is_open { "ORIGINAL-ACSP" } else { "ORIGINAL-ACSC" }.into(),
+        }
     }
 }
 
@@ -143,17 +171,24 @@ impl StatusReport {
     /// RJCT beside a pending one, and PART needs an accepted one, so that mix has none.
     pub fn get_group_code(&self) -> Option<&'static str> {
         match STATUS_CODES.map(|code| self.count_transactions(code) > 0) {
-            [_, true, _, _] => Some("ACTC"),
-            [true, _, _, true] => Some("PART"),
-            [false, _, true, true] => None,
-            [_, _, true, false] => Some("PDNG"),
-            [true, _, false, false] => Some("ACSC"),
-            [false, _, false, _] => Some("RJCT"),
+            [false, false, false, true, true] => None,
+            [false, false, false, false, _] => Some("RJCT"),
+            [.., true] => Some("PART"),
+            [.., true, false] => Some("PDNG"),
+            [_, _, true, ..] => Some("ACSP"),
+            [_, true, ..] => Some("ACTC"),
+            [true, ..] => Some("ACSC"),
         }
     }
 
     fn count_transactions(&self, code: &str) -> usize {
         self.statuses.iter().flatten().filter(|item| item.status.get_code() == code).count()
+    }
+
+    /// Returns whether the report answers a camt.050, so that its document is a camt.025.
+    pub fn is_receipt(&self) -> bool {
+        let type_name = MessageType::LiquidityTransfer.get_name();
+        self.original_name.as_ref().is_some_and(|name| name.starts_with(type_name))
     }
 
     /// Returns the XML document, with the given `MsgId` and creation time.
@@ -164,6 +199,9 @@ impl StatusReport {
     }
 
     fn write_document(&self, output: impl Write, id: &str, created_at_ms: u64) -> Result<()> {
+        if self.is_receipt() {
+            return write_receipt(self, output, id, created_at_ms);
+        }
         let mut xml = XmlWriter::start_document(output, "pacs.002.001.10")?;
         xml.write_nested("FIToFIPmtStsRpt", |xml| {
             xml.write_group_header(id, created_at_ms)?;
@@ -240,6 +278,10 @@ fn write_status(xml: &mut XmlWriter<impl Write>, transaction: &TransactionStatus
             xml.write_nested("StsRsnInf", |xml| write_detail(xml, LOST_NOTICE_KEY_DETAIL))?;
         }
         Status::Delivered { .. } => {}
+        Status::Open { is_queued, .. } => xml.write_nested("StsRsnInf", |xml| {
+            xml.write_text("Rsn/Prtry", if *is_queued { "QUEUED" } else { "RESERVED" })?;
+            write_detail(xml, "not paid yet; a final status follows")
+        })?,
         Status::Pending => {
             if let Some(detail) = inquiry.as_ref().and_then(|inquiry| inquiry.detail.as_ref()) {
                 xml.write_nested("StsRsnInf", |xml| write_detail(xml, detail))?;
@@ -256,8 +298,11 @@ fn write_status(xml: &mut XmlWriter<impl Write>, transaction: &TransactionStatus
     if let Some(id) = transfer_id {
         xml.write_text("AcctSvcrRef", &id.simple().to_string())?;
     }
-    if let Status::Settled { location, .. } | Status::Delivered { location } = status {
-        xml.write_text("ClrSysRef", &format_ledger_reference(*location))?;
+    if let Some(location) = status.get_location() {
+        xml.write_text("ClrSysRef", &format_ledger_reference(location))?;
+    }
+    if let Some(date) = transaction.business_date {
+        xml.write_text("OrgnlTxRef/IntrBkSttlmDt", &format_date(date))?;
     }
     Ok(())
 }

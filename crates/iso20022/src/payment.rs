@@ -66,16 +66,27 @@ impl Payment {
             let detail = format!("the creditor is member {debtor}, which is also the debtor");
             return Err(Rejection::new(Reason::Forbidden, detail));
         }
-        let code = currency_text.parse()?;
-        let (_, currency) = configuration.find_currency(code).ok_or_else(|| {
-            let codes: Vec<_> =
-                configuration.currencies.iter().map(|c| c.code.to_string()).collect();
-            let detail = format!("currency {code} is not settled; use {}", codes.join(", "));
-            Rejection::new(Reason::UnknownCurrency, detail)
-        })?;
-        match parse_amount(amount_text, currency, notation)? {
-            0 => Err(Rejection::new(Reason::ZeroAmount, "the amount is 0; it must be positive")),
-            amount => Ok(Self { id, creditor, currency, amount }),
-        }
+        let (currency, amount) =
+            parse_positive_amount(configuration, currency_text, amount_text, notation)?;
+        Ok(Self { id, creditor, currency, amount })
+    }
+}
+
+/// Returns a currency of `configuration`, and an amount above zero in its minor units.
+pub fn parse_positive_amount(
+    configuration: &Configuration,
+    currency_text: &str,
+    amount_text: &str,
+    notation: Notation,
+) -> Result<(Currency, i64), Rejection> {
+    let code = currency_text.parse()?;
+    let (_, currency) = configuration.find_currency(code).ok_or_else(|| {
+        let codes: Vec<_> = configuration.currencies.iter().map(|c| c.code.to_string()).collect();
+        let detail = format!("currency {code} is not settled; use {}", codes.join(", "));
+        Rejection::new(Reason::UnknownCurrency, detail)
+    })?;
+    match parse_amount(amount_text, currency, notation)? {
+        0 => Err(Rejection::new(Reason::ZeroAmount, "the amount is 0; it must be positive")),
+        amount => Ok((currency, amount)),
     }
 }

@@ -1,6 +1,6 @@
 //! Reasons for rejection, from the ISO 20022 external code set `ExternalStatusReason1Code`.
 
-use pelham_types::{AmountError, Outcome};
+use pelham_types::{AmountError, Outcome, ReasonCode};
 
 /// Why a transaction is rejected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,7 +15,7 @@ pub enum Reason {
     TooManyDecimals,
     /// The amount is zero.
     ZeroAmount,
-    /// The amount or the resulting balance exceeds 2^63 - 1 minor units.
+    /// The amount exceeds a limit for one payment, or it or the resulting balance 2^63 - 1 minor units.
     AmountTooLarge,
     /// The creditor is not a member.
     UnknownCreditor,
@@ -47,6 +47,18 @@ pub enum Reason {
     UnknownOriginal,
     /// The transaction lacks the element that identifies the payment.
     MissingElement,
+    /// The creditor has rejected the payment with this code.
+    ByCreditor(ReasonCode),
+    /// The creditor has not answered before the deadline.
+    AnswerTimeout,
+    /// The creditor has signed off.
+    CreditorOffline,
+    /// The payment would pass a limit on the debtor's outflow or open payments, or its balance floor.
+    LimitExceeded,
+    /// The debtor has taken the payment out of the queue.
+    Cancelled,
+    /// Another leg of the link is rejected or missing.
+    LinkFailed,
 }
 
 /// A reason, with a description for people.
@@ -61,7 +73,7 @@ pub struct Rejection {
 
 impl Reason {
     /// Returns the four-character code.
-    pub fn get_code(self) -> &'static str {
+    pub fn get_code(&self) -> &str {
         match self {
             Self::InsufficientFunds => "AM04",
             Self::ConflictingId => "AM05",
@@ -84,6 +96,12 @@ impl Reason {
             Self::ClosedAccount => "AC04",
             Self::UnknownOriginal => "AG09",
             Self::MissingElement => "CH21",
+            Self::ByCreditor(code) => str::from_utf8(&code.0).unwrap_or("MS03"),
+            Self::AnswerTimeout => "AB05",
+            Self::CreditorOffline => "AB08",
+            Self::LimitExceeded => "AM14",
+            Self::Cancelled => "DS02",
+            Self::LinkFailed => "ED05",
         }
     }
 
@@ -92,29 +110,28 @@ impl Reason {
         match outcome {
             Outcome::Settled | Outcome::Delivered | Outcome::Reserved | Outcome::Queued => None,
             Outcome::InsufficientFunds => Some(Self::InsufficientFunds),
-            Outcome::Expired | Outcome::Closed | Outcome::Cancelled => Some(Self::Expired),
+            Outcome::Expired | Outcome::Closed => Some(Self::Expired),
+            Outcome::Cancelled => Some(Self::Cancelled),
+            Outcome::LinkedFailed => Some(Self::LinkFailed),
             Outcome::UnknownCreditor => Some(Self::UnknownCreditor),
             Outcome::UnknownCurrency => Some(Self::UnknownCurrency),
             Outcome::InvalidAmount => Some(Self::ZeroAmount),
             Outcome::SelfTransfer
             | Outcome::Rejected
-            | Outcome::LinkedFailed
             | Outcome::AcceptanceRequired
             | Outcome::NotOpen
-            | Outcome::NotAuthorized
-            | Outcome::TooManyOpenPayments => Some(Self::Forbidden),
-            Outcome::CreditorSignedOff
-            | Outcome::DebtorFrozen
-            | Outcome::DebtorSuspended
-            | Outcome::CreditorSuspended => Some(Self::BlockedAccount),
+            | Outcome::NotAuthorized => Some(Self::Forbidden),
+            Outcome::CreditorSignedOff => Some(Self::CreditorOffline),
+            Outcome::DebtorFrozen | Outcome::DebtorSuspended | Outcome::CreditorSuspended => {
+                Some(Self::BlockedAccount)
+            }
             Outcome::CreditorRemoved => Some(Self::ClosedAccount),
             Outcome::Recorded
             | Outcome::Duplicate
             | Outcome::Applied
             | Outcome::InvalidOperation => Some(Self::ConflictingId),
-            Outcome::BalanceOverflow | Outcome::LimitExceeded | Outcome::PaymentLimitExceeded => {
-                Some(Self::AmountTooLarge)
-            }
+            Outcome::BalanceOverflow | Outcome::PaymentLimitExceeded => Some(Self::AmountTooLarge),
+            Outcome::LimitExceeded | Outcome::TooManyOpenPayments => Some(Self::LimitExceeded),
             Outcome::ExcessReturn => Some(Self::WrongAmount),
         }
     }

@@ -1,7 +1,7 @@
 //! Any message that a member submits.
 
 use crate::{
-    Message, Notice, Rejection, StatusRequest,
+    Answer, LiquidityTransfer, Message, Notice, Rejection, StatusRequest,
     document::{decode_text, parse_document},
     envelope::Envelope,
     message_type::MessageType,
@@ -12,10 +12,14 @@ use crate::{
 pub enum Request<'a> {
     /// A pacs.008, pacs.009 or pacs.004, which moves money.
     Payment(Message<'a>),
-    /// A camt.056 or camt.029, which is only delivered.
+    /// A message that moves no money, and is delivered to another member.
     Notice(Notice),
     /// A pacs.028, which only reads.
     Status(StatusRequest),
+    /// A pacs.002 that accepts or rejects reserved payments. There is at least one answer.
+    Answers(Vec<Answer>),
+    /// A camt.050.
+    Liquidity(Box<LiquidityTransfer>),
 }
 
 impl<'a> Request<'a> {
@@ -29,6 +33,14 @@ impl<'a> Request<'a> {
             MessageType::CancellationRequest | MessageType::Resolution => {
                 Self::Notice(Notice::parse(envelope)?)
             }
+            MessageType::StatusReport => match Answer::parse_all(&envelope)? {
+                Some(answers) => Self::Answers(answers),
+                None => Self::Notice(Notice::parse_other(envelope)?),
+            },
+            MessageType::LiquidityTransfer => {
+                Self::Liquidity(LiquidityTransfer::parse(envelope)?.into())
+            }
+            MessageType::Other => Self::Notice(Notice::parse_other(envelope)?),
             _ => Self::Payment(Message::from_envelope(envelope, bytes, text.clone())?),
         })
     }

@@ -1,6 +1,6 @@
 //! The period in which a transaction may settle.
 //!
-//! The ledger settles at once and queues nothing, so a transaction outside its period is refused.
+//! A transaction outside its period is refused.
 //! A value without a UTC offset has that of `CreDtTm`, or else is in UTC. Only `CLSTm` has a time
 //! zone of its own. The period depends only on the message, so a deadline that has passed never reopens.
 
@@ -17,7 +17,7 @@ use roxmltree::Node;
 use crate::{Reason, Rejection, document::find_text, envelope::Envelope, reason::reject_malformed};
 
 /// The elements that hold a start, in the group header or the transaction.
-const START_PATHS: [&str; 2] = ["IntrBkSttlmDt", "SttlmTmReq/FrTm"];
+const START_PATHS: [&str; 3] = ["IntrBkSttlmDt", "SttlmDt", "SttlmTmReq/FrTm"];
 /// The elements that hold a deadline, in the group header or the transaction.
 const DEADLINE_PATHS: [&str; 5] = [
     "XpryDtTm",
@@ -64,6 +64,8 @@ struct Limit {
     /// Whether the time is `24:00:00`.
     is_end_of_day: bool,
     zone: Option<TimeZone>,
+    /// Added to the stated time.
+    delay_ms: u64,
 }
 
 impl Schedule {
@@ -102,6 +104,22 @@ impl Schedule {
         Ok(self)
     }
 
+    /// Adds the deadline of an instant payment, which is `timeout_ms` after its `AccptncDtTm`.
+    pub fn add_acceptance_limit(
+        mut self,
+        element: Node,
+        timeout_ms: u64,
+    ) -> Result<Self, Rejection> {
+        for path in ["AccptncDtTm", "AddtlDtTm/AccptncDtTm"] {
+            self.deadlines.extend(Limit::parse(element, path)?.map(|limit| Limit {
+                description: format!("{} plus {timeout_ms} ms", limit.description),
+                delay_ms: timeout_ms,
+                ..limit
+            }));
+        }
+        Ok(self)
+    }
+
     /// Fails if a time of day has no date to refer to.
     pub fn into_period(self) -> Result<Period, Rejection> {
         let resolve_all = |limits: &[Limit]| -> Result<Vec<_>, Rejection> {
@@ -129,7 +147,7 @@ impl Schedule {
             let description = &limit.description;
             reject_malformed(format!("{description} has no date; add IntrBkSttlmDt or CreDtTm"))
         })?;
-        Ok(limit.to_timestamp(date, &zone).as_millisecond().max(0) as u64)
+        Ok(limit.to_timestamp(date, &zone).as_millisecond().max(0) as u64 + limit.delay_ms)
     }
 }
 
@@ -166,7 +184,7 @@ impl Limit {
         let Some(text) = find_text(element, path) else { return Ok(None) };
         let description = format!("{path} {text}");
         let has_date = !path.starts_with("SttlmTmReq");
-        let (date_time, example) = if path == "IntrBkSttlmDt" {
+        let (date_time, example) = if path.ends_with("SttlmDt") {
             let (date, offset) = text.split_at_checked("2027-01-31".len()).unwrap_or_default();
             (format!("{date}T00:00:00{offset}"), "2027-01-31")
         } else if has_date {
@@ -185,6 +203,6 @@ impl Limit {
         let zone = (pieces.to_numeric_offset().map(TimeZone::fixed))
             .or_else(|| path.ends_with("CLSTm").then(|| CENTRAL_EUROPEAN_TIME.clone()));
         let date = has_date.then(|| pieces.date());
-        Ok(Some(Self { description, date, time, is_end_of_day, zone }))
+        Ok(Some(Self { description, date, time, is_end_of_day, zone, delay_ms: 0 }))
     }
 }

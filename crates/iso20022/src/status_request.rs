@@ -5,7 +5,7 @@ use roxmltree::Node;
 
 use crate::{
     OriginalPayment, References, Rejection,
-    agents::{Agents, Institution},
+    agents::{Agents, Institution, Routing},
     camt053::Booking,
     derive_return_id,
     document::find_text,
@@ -107,10 +107,10 @@ impl StatusQuery {
     /// if the request names it. The payment is outgoing, unless `OrgnlTxRef` or a return says otherwise.
     pub fn resolve_parties(
         &self,
-        configuration: &Configuration,
+        routing: Routing,
         signer: AccountId,
     ) -> Result<(AccountId, Option<AccountId>), Rejection> {
-        let find_member = self.agents.check_senders(configuration, signer)?;
+        let find_member = self.agents.check_senders(routing, signer)?;
         let resolve = |agent: Option<&Institution>| agent.map_or(Ok(None), &find_member);
         let [debtor, creditor] =
             self.original_agents.each_ref().map(|agent| resolve(agent.as_ref()));

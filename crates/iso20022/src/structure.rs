@@ -165,6 +165,50 @@ const RESOLUTION: Content = Children(&[
     ("RslvdCase Sts ModDtls ClmNonRctDtls StmtDtls CrrctnTx RsltnRltdInf SplmtryData*", Opaque),
 ]);
 
+const STATUS_REASON: Content = Children(&[("Rsn", CODE), ("Orgtr AddtlInf*", Opaque)]);
+const ANSWER_GROUP: Content = Children(&[
+    ("OrgnlMsgId OrgnlMsgNmId OrgnlCreDtTm OrgnlNbOfTxs OrgnlCtrlSum GrpSts", Text),
+    ("StsRsnInf*", STATUS_REASON),
+    ("NbOfTxsPerSts*", Opaque),
+]);
+const ANSWER_TRANSACTION: Content = Children(&[
+    (ORIGINAL_REFERENCES, Text),
+    ("StsId TxSts AccptncDtTm AcctSvcrRef ClrSysRef", Text),
+    ("StsRsnInf*", STATUS_REASON),
+    ("OrgnlGrpInf", ORIGINAL_GROUP),
+    ("OrgnlTxRef", ORIGINAL_TRANSACTION),
+    ("InstgAgt InstdAgt", AGENT),
+    ("ChrgsInf* PrcgDt FctvIntrBkSttlmDt CdtSttlmKey SplmtryData*", Opaque),
+]);
+const STATUS_REPORT: Content = Children(&[
+    (
+        "GrpHdr",
+        Children(&[("MsgId CreDtTm", Text), ("InstgAgt InstdAgt", AGENT), ("OrgnlBizQry", Opaque)]),
+    ),
+    ("OrgnlGrpInfAndSts*", ANSWER_GROUP),
+    ("TxInfAndSts*", ANSWER_TRANSACTION),
+    ("SplmtryData*", Opaque),
+]);
+const CASH_ACCOUNT: Content = Children(&[
+    (
+        "Id",
+        Children(&[("IBAN", Text), ("Othr", Children(&[("Id", Text), ("SchmeNm Issr", Opaque)]))]),
+    ),
+    ("Tp Ccy Nm Prxy", Opaque),
+]);
+const LIQUIDITY_TRANSACTION: Content = Children(&[
+    ("LqdtyTrfId", Children(&[("InstrId EndToEndId TxId UETR", Text)])),
+    ("TrfdAmt", Children(&[("AmtWthtCcy AmtWthCcy", Text)])),
+    ("CdtrAcct DbtrAcct", CASH_ACCOUNT),
+    ("SttlmDt", Text),
+    ("Cdtr Dbtr", Opaque),
+]);
+const LIQUIDITY_TRANSFER: Content = Children(&[
+    ("MsgHdr", Children(&[("MsgId CreDtTm", Text)])),
+    ("LqdtyCdtTrf", LIQUIDITY_TRANSACTION),
+    ("SplmtryData*", Opaque),
+]);
+
 const APPLICATION_HEADER: Content = Children(&[
     ("Fr To", Children(&[("FIId", AGENT), ("OrgId", Opaque)])),
     ("BizMsgIdr MsgDefIdr BizSvc CreDt BizPrcgDt CpyDplct PssblDplct", Text),
@@ -185,6 +229,9 @@ pub(crate) fn check_structure(envelope: &Envelope) -> Result<(), Rejection> {
         MessageType::StatusRequest => STATUS_REQUEST,
         MessageType::CancellationRequest => CANCELLATION_REQUEST,
         MessageType::Resolution => RESOLUTION,
+        MessageType::StatusReport => STATUS_REPORT,
+        MessageType::LiquidityTransfer => LIQUIDITY_TRANSFER,
+        MessageType::Other => Opaque,
     };
     check_root(envelope.body, content)?;
     if envelope.body.first_element_child() != Some(envelope.group_header) {

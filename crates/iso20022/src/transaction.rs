@@ -8,13 +8,13 @@ use roxmltree::Node;
 
 use crate::{
     CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Payment, Reason, References, Rejection,
-    agents::Agents,
+    agents::{Agents, Routing},
     amounts::check_instructed_amount,
     camt053::format_account_id,
     document::{find_element, find_text, get_currency, get_text, hash_content},
     envelope::Envelope,
     message_type::MessageType,
-    method::{check_group_method, check_payment_type},
+    method::{check_group_method, check_payment_type, is_instant},
     reason::reject_malformed,
     references::{derive_custom_id, derive_return_id},
     schedule::{Period, Schedule},
@@ -35,6 +35,20 @@ const VOLATILE_ELEMENTS: [&str; 10] = [
     "SttlmTmIndctn",
 ];
 
+/// The time that the creditor of an instant payment has for its answer, unless the debtor sets less.
+pub const DEFAULT_ANSWER_TIMEOUT_MS: u64 = 20_000;
+
+/// What a credit transfer asks of the scheme.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SchemeRequest {
+    /// Whether `LclInstrm/Cd` is INST, so that the creditor must accept.
+    pub is_instant: bool,
+    /// Whether it has a `SttlmPrty` and a `RjctTm`, until which it waits for funds.
+    pub is_queued: bool,
+    /// Whether `SttlmPrty` is URGT or HIGH.
+    pub is_urgent: bool,
+}
+
 /// A transaction as the message states it.
 #[derive(Clone, Debug)]
 pub struct Transaction {
@@ -44,6 +58,8 @@ pub struct Transaction {
     pub amount: Option<String>,
     /// Its `Ccy` attribute.
     pub currency: Option<String>,
+    /// How it asks to be settled.
+    pub scheme_request: SchemeRequest,
     /// Present in a return.
     original: Option<Result<Box<OriginalPayment>, Rejection>>,
     /// The element's bytes within the message.
@@ -66,6 +82,7 @@ pub(crate) struct Group {
     schedule: Result<Schedule, Rejection>,
     method: Result<(), Rejection>,
     settlement_account: Option<String>,
+    is_instant: bool,
 }
 
 impl Group {
@@ -79,6 +96,18 @@ impl Group {
             schedule: Schedule::parse_group(envelope),
             method: check_group_method(envelope),
             settlement_account: account.iter().find_map(|path| find_text(header, path)),
+            is_instant: is_instant(header),
+        }
+    }
+}
+
+impl SchemeRequest {
+    fn parse(element: Node, group: &Group) -> Self {
+        let priority = find_text(element, "SttlmPrty");
+        Self {
+            is_instant: group.is_instant || is_instant(element),
+            is_queued: priority.is_some() && find_text(element, "SttlmTmReq/RjctTm").is_some(),
+            is_urgent: matches!(priority.as_deref(), Some("URGT" | "HIGH")),
         }
     }
 }
@@ -92,9 +121,19 @@ impl Transaction {
     ) -> Self {
         let amount_names = group.kind.0.get_amount_names();
         let amount = find_element(element, amount_names.settled);
+        let scheme_request = match original {
+            Some(_) => SchemeRequest::default(),
+            None => SchemeRequest::parse(element, group),
+        };
         let period = (check_payment_type(element)
             .and(check_instructed_amount(element, amount_names)))
-        .and_then(|()| group.schedule.clone()?.add_limits(element)?.into_period());
+        .and_then(|()| {
+            let mut schedule = group.schedule.clone()?.add_limits(element)?;
+            if scheme_request.is_instant {
+                schedule = schedule.add_acceptance_limit(element, DEFAULT_ANSWER_TIMEOUT_MS)?;
+            }
+            schedule.into_period()
+        });
         let (references, agents) = match original {
             Some(_) => {
                 (References::parse_return(element), Agents::parse_return(element, &group.agents))
@@ -107,6 +146,7 @@ impl Transaction {
             currency: amount.and_then(get_currency).map(str::to_owned),
             original: original
                 .map(|original| original?.check_subject(&CREDIT_TRANSFER_TYPES).map(Box::new)),
+            scheme_request,
             range: element.range(),
             agents,
             period,
@@ -117,11 +157,12 @@ impl Transaction {
 
     /// Returns the payment that the transaction describes, if `signer` is its debtor. Only
     /// [`Self::check_conditions`] tells whether it may be made.
-    pub fn resolve_payment(
+    pub fn resolve_payment<'a>(
         &self,
-        configuration: &Configuration,
+        routing: impl Into<Routing<'a>>,
         signer: AccountId,
     ) -> Result<Payment, Rejection> {
+        let routing = routing.into();
         let id = match &self.original {
             None => self.references.get_transfer_id()?,
             Some(original) => {
@@ -132,8 +173,8 @@ impl Transaction {
         let amount = require_element(&self.amount, self.group.kind.0.get_amount_names().settled)?;
         let currency = require_element(&self.currency, "Ccy attribute on its settlement amount")?;
         let agents = self.agents.as_ref().map_err(Rejection::clone)?;
-        let creditor = agents.resolve_creditor(configuration, signer)?;
-        Payment::new(configuration, id, signer, creditor, currency, amount)
+        let creditor = agents.resolve_creditor(routing, signer)?;
+        Payment::new(routing.configuration, id, signer, creditor, currency, amount)
     }
 
     /// Checks that the transaction instructs this ledger to make `payment` at `now_ms`. Returns the
@@ -152,6 +193,29 @@ impl Transaction {
             return Err(Rejection::new(Reason::UnknownAccount, detail));
         }
         self.period.as_ref().map_err(Rejection::clone)?.check_time(now_ms)
+    }
+
+    /// Checks `payment` against the directory's limit for its debtor's bank, if `signer` settles for that.
+    pub fn check_participant_limit(
+        &self,
+        routing: Routing,
+        signer: AccountId,
+        &Payment { currency, amount, .. }: &Payment,
+    ) -> Result<(), Rejection> {
+        let agents = self.agents.as_ref().ok();
+        let Some(entry) = agents.and_then(|x| x.find_indirect_debtor(routing, signer)) else {
+            return Ok(());
+        };
+        let mut limits = entry.payment_limits.iter();
+        limits.find(|&&(code, limit)| code == currency.code && amount > limit).map_or(
+            Ok(()),
+            |limit| {
+                let (name, limit) = (&entry.identifier, currency.format_amount(limit.1));
+                let detail =
+                    format!("the directory limits {name} to {limit} {} a payment", currency.code);
+                Err(Rejection::new(Reason::AmountTooLarge, detail))
+            },
+        )
     }
 
     /// Returns the Unix time before which the transaction must not settle, or 0.

@@ -105,11 +105,9 @@ impl<W: Write> XmlWriter<W> {
         self.write_nested(path, |xml| xml.write_content(text))
     }
 
-    pub(crate) fn write_amount(&mut self, currency: Currency, minor_units: i64) -> Result<()> {
-        const MAX_DIGIT_COUNT: usize = 18;
+    pub(crate) fn write_amount(&mut self, currency: Currency, minor_units: i128) -> Result<()> {
         let text = currency.format_amount(minor_units);
-        let significant = if text.contains('.') { text.trim_end_matches('0') } else { &text };
-        if significant.trim_start_matches('0').replace('.', "").len() > MAX_DIGIT_COUNT {
+        if !fits_schema(&text) {
             let problem = format!("{text} has more than the 18 digits that ISO 20022 allows");
             return Err(Error::other(format!("{problem}; use the CSV or JSON format")));
         }
@@ -133,6 +131,26 @@ impl<W: Write> XmlWriter<W> {
             xml.write_text("CreDtTm", &format_time(created_at_ms))
         })
     }
+}
+
+/// Returns whether the decimal number `text` has at most the 18 significant digits of the schemas.
+pub(crate) fn fits_schema(text: &str) -> bool {
+    const MAX_DIGIT_COUNT: usize = 18;
+    let significant = if text.contains('.') { text.trim_end_matches('0') } else { text };
+    significant.trim_start_matches('0').replace('.', "").len() <= MAX_DIGIT_COUNT
+}
+
+/// Formats a number of days since 1970-01-01 as `YYYY-MM-DD`.
+pub fn format_date(day_count: u32) -> String {
+    let mut text = format_time(u64::from(day_count) * 86_400_000);
+    text.truncate("2027-01-31".len());
+    text
+}
+
+/// Returns the number of days from 1970-01-01 to the date `text`, which has the form `YYYY-MM-DD`.
+pub fn parse_date(text: &str) -> Option<u32> {
+    let time: Timestamp = format!("{text}T00:00:00Z").parse().ok()?;
+    u32::try_from(time.as_second() / 86_400).ok().filter(|count| format_date(*count) == text)
 }
 
 /// Formats Unix time as RFC 3339 in UTC, with milliseconds.

@@ -2,6 +2,9 @@
 
 use pelham_client::{CertifiedEntry, PayloadResult, TransferContent};
 use pelham_iso20022::{BankReferences, camt053::Booking};
+use pelham_types::{Configuration, Entry};
+
+use crate::find_business_date;
 
 /// Returns the references of `entry`. An unreadable payload adds none.
 pub fn extract_references(entry: &CertifiedEntry, content: &TransferContent) -> BankReferences {
@@ -9,14 +12,26 @@ pub fn extract_references(entry: &CertifiedEntry, content: &TransferContent) -> 
         PayloadResult::Available(payload) => &payload[..],
         PayloadResult::BadEncoding | PayloadResult::MissingKey => &[],
     };
-    BankReferences::parse(entry.get_entry(), content.reference.as_deref(), payload)
+    BankReferences::parse(
+        entry.get_first_entry().get_entry(),
+        content.reference.as_deref(),
+        payload,
+    )
 }
 
-pub(crate) fn build_booking(entry: &CertifiedEntry, content: Option<&TransferContent>) -> Booking {
+/// Returns `entry` as a statement has it. A completion takes the instruction of its first entry, if that
+/// is attached.
+pub fn build_booking(
+    configuration: &Configuration,
+    entry: &CertifiedEntry,
+    content: Option<&TransferContent>,
+) -> Booking {
+    let time_ms = entry.get_header().time_ms;
     Booking {
         location: entry.get_cursor(),
-        time_ms: entry.get_header().time_ms,
-        entry: *entry.get_entry(),
+        time_ms,
+        business_date: find_business_date(configuration, time_ms),
+        entry: Entry { outcome: entry.get_outcome(), ..*entry.get_first_entry().get_entry() },
         references: content.map(|content| extract_references(entry, content)).unwrap_or_default(),
     }
 }

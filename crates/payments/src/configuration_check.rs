@@ -65,7 +65,7 @@ impl Submission {
         bytes: &Bytes,
         prepare: impl Fn(&Configuration) -> PreparedMessage,
     ) -> PreparedMessage {
-        if prepared.1.iter_payloads().next().is_none() && Request::parse(bytes).is_err() {
+        if prepared.1.may_be_unreadable() && Request::parse(bytes).is_err() {
             return prepared.1;
         }
         self.confirm_check(prepared, prepare, PreparedMessage::may_have_refusal).await

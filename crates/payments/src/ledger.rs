@@ -8,6 +8,8 @@ use pelham_client::{CertifiedEntry, Cursor, Transfer, TransferContent, TransferR
 use pelham_iso20022::IdElement;
 use pelham_types::{AccountId, Configuration, Header, Height, TransferId};
 
+use crate::Terms;
+
 /// The ledger gave no answer, so the request's outcome is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unavailable;
@@ -23,6 +25,9 @@ pub trait Ledger: Sync {
     /// Returns whether the member never reuses a `TxId`, which is then a key of its payment.
     fn has_unique_transaction_id(&self) -> bool;
 
+    /// Returns the options of the request.
+    fn get_terms(&self) -> Terms;
+
     /// Returns whether a release before 0.7.0 may have written entries.
     fn has_legacy_entries(&self) -> bool;
 
@@ -33,7 +38,8 @@ pub trait Ledger: Sync {
         type_name: &str,
     ) -> impl Future<Output = Result<Option<IdElement>, Unavailable>> + Send;
 
-    /// Like [`Client::transfer`](pelham_client::Client::transfer), with a new nonce.
+    /// Like [`Client::transfer`](pelham_client::Client::transfer), with a new nonce. An open payment
+    /// gets its final outcome if it has one, or if [`Self::get_terms`] waits for that.
     fn submit_transfer(&self, transfer: Transfer) -> impl Future<Output = TransferResult> + Send;
 
     /// Like [`Client::compare_entry`](pelham_client::Client::compare_entry).
@@ -51,7 +57,15 @@ pub trait Ledger: Sync {
         min_height: Height,
     ) -> impl Future<Output = Result<Option<CertifiedEntry>, Unavailable>> + Send;
 
-    /// Returns the entry at `location`, if the member is its debtor or creditor.
+    /// Like [`Client::wait_for_completion`](pelham_client::Client::wait_for_completion).
+    fn wait_for_completion(
+        &self,
+        first: &CertifiedEntry,
+        min_height: Height,
+    ) -> impl Future<Output = Result<CertifiedEntry, Unavailable>> + Send;
+
+    /// Returns the entry at `location`, if the member is its debtor or creditor. For a completion, that
+    /// is its first entry.
     fn find_entry_at(
         &self,
         location: Cursor,

@@ -1,14 +1,15 @@
-//! Payments and statements in the forms that banks use, on top of the verifying client.
+//! Payments in the forms that banks use, on top of the verifying client.
 //!
 //! | module | job |
 //! | --- | --- |
 //! | [`message`] | carries out an ISO 20022 message and builds its pacs.002 |
 //! | [`payment_file`] | checks and settles a CSV file |
+//! | `terms`, [`open_payments`], `reservations` | two phases, the queue, links and funding requests |
+//! | [`controls`], [`directory`] | limits and indirect participants, as users write and read them |
 //! | `resolution` | the final outcome of an id, without paying |
 //! | [`settlement`], `links` | results, as all interfaces report them |
 //! | `ledger`, `submission` | what those ask of the ledger, and the answers under a deadline |
 //! | `registration`, `legacy` | members' registered elements, and entries of releases before 0.7.0 |
-//! | [`statement`] | statements between two certified balances |
 //!
 //! Nothing here keeps state between runs. Every transfer's id and payload are functions of the
 //! input alone, so the ledger recognizes a retry and answers it with the original outcome.
@@ -18,30 +19,39 @@
 mod booking;
 mod configuration_check;
 mod content_queue;
+pub mod controls;
+pub mod directory;
+pub mod documents;
 mod duplicates;
+mod entry_details;
 mod heights;
 mod ledger;
 mod legacy;
 mod links;
 pub mod message;
+pub mod open_payments;
 pub mod payment_file;
 mod registration;
+mod reservations;
 mod resolution;
 pub mod settlement;
-mod spool;
+pub mod spool;
 mod spreadsheet;
 mod stall;
-pub mod statement;
 mod submission;
+mod terms;
 mod totals;
 
-pub use booking::extract_references;
+pub use booking::{build_booking, extract_references};
 pub use configuration_check::MAX_CONFIGURATION_AGE;
 pub use duplicates::find_duplicates;
+pub use entry_details::{EntryDetails, find_business_date};
 pub use heights::HeightTracker;
 pub use ledger::{Ledger, Unavailable};
 pub use links::{UNSEARCHABLE_REFERENCES, get_linked_id, lookup_reference};
 pub use resolution::{ResolveError, resolve_id};
 pub use settlement::OutcomeCounts;
+pub use spreadsheet::escape_formula;
 pub use submission::{Settler, Submission};
+pub use terms::{Priority, SettlementMode, Terms, check_timeout};
 pub use totals::PaymentTotals;

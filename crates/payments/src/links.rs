@@ -3,7 +3,7 @@
 use pelham_client::{CertifiedEntry, Client, Lookup, ReadError, ReadOptions, TransferResult};
 use pelham_types::{AccountId, CloseReason, Entry, Kind, TransferId};
 
-use crate::{Ledger, Unavailable};
+use crate::{Ledger, Unavailable, open_payments::find_latest_entry};
 
 /// Each duplicate of a duplicate adds a link. A longer chain is reported without its payment.
 const MAX_LINK_COUNT: usize = 8;
@@ -20,7 +20,7 @@ pub fn get_linked_id(kind: Kind) -> Option<TransferId> {
     }
 }
 
-/// Returns the entry at the end of the links from `entry`.
+/// Returns the entry at the end of the links from `entry`, or its completion if it has one.
 pub(crate) async fn follow_links(
     ledger: &impl Ledger,
     mut entry: CertifiedEntry,
@@ -31,7 +31,7 @@ pub(crate) async fn follow_links(
         let Some(next) = ledger.find_entry(debtor, id, 0).await? else { break };
         entry = next;
     }
-    Ok(entry)
+    find_latest_entry(ledger, entry).await
 }
 
 /// Replaces the entry of a conflict with the payment behind it.
@@ -44,17 +44,27 @@ pub(crate) async fn find_conflicting_payment(
     payment.map_or(TransferResult::Unknown, TransferResult::Conflict)
 }
 
-/// Like [`Client::lookup_transfer`], but returns the payment of which `id` is a key.
+/// Like [`Client::lookup_transfer`], but returns the payment of which `id` is a key, and the
+/// completion of a payment that has one.
 pub async fn lookup_reference(
     client: &Client,
     debtor: AccountId,
     id: TransferId,
     options: ReadOptions,
 ) -> Result<Lookup, ReadError> {
-    let lookup = client.lookup_transfer(debtor, id, options).await?;
-    let Lookup::Found(entry) = &lookup else { return Ok(lookup) };
-    match entry.get_entry().instruction.kind.get_keyed_payment_id() {
-        Some(payment_id) => client.lookup_transfer(debtor, payment_id, options).await,
-        None => Ok(lookup),
+    let mut lookup = client.lookup_transfer(debtor, id, options).await?;
+    if let Lookup::Found(entry) = &lookup
+        && let Some(payment_id) = entry.get_entry().instruction.kind.get_keyed_payment_id()
+    {
+        lookup = client.lookup_transfer(debtor, payment_id, options).await?;
+    }
+    match &lookup {
+        Lookup::Found(first) if !first.get_outcome().is_final() => {
+            match client.lookup_completion(first, options).await? {
+                Lookup::Absent { .. } => Ok(lookup),
+                completion => Ok(completion),
+            }
+        }
+        _ => Ok(lookup),
     }
 }

@@ -11,6 +11,7 @@ use crate::{
     Ledger, Unavailable,
     links::{find_conflicting_payment, get_linked_id},
     message::list_elements,
+    open_payments::cancel_payment,
     settlement::has_outcome,
 };
 
@@ -30,7 +31,8 @@ pub enum ResolveError {
     IncomingPayment { id: TransferId, debtor: AccountId },
 }
 
-/// Returns the final outcome of the member's `id`, which is closed if it had none. Never pays.
+/// Returns the final outcome of the member's `id`, which is closed if it had none. Never pays: a queued
+/// payment is cancelled, and a reserved one is waited for.
 /// `is_transfer_id` is the caller's statement that `id` is no other reference of a message.
 pub async fn resolve_id(
     ledger: &impl Ledger,
@@ -46,9 +48,21 @@ pub async fn resolve_id(
     }
     Ok(match ledger.submit_transfer(Transfer::new_close(id, CloseReason::Resolved)).await {
         // Without a request to compare, any payment under the id is the one that is meant.
-        TransferResult::Conflict(entry) if has_outcome(&entry) => TransferResult::Certified(entry),
+        TransferResult::Conflict(entry) if has_outcome(&entry) => {
+            resolve_result(ledger, TransferResult::Certified(entry).separate_open()).await
+        }
         result => find_conflicting_payment(ledger, result).await,
     })
+}
+
+/// Cancels a queued payment, and waits for the end of a reserved one.
+pub(crate) async fn resolve_result(ledger: &impl Ledger, result: TransferResult) -> TransferResult {
+    let TransferResult::Open(first) = result else { return result };
+    if first.get_outcome() == Outcome::Queued {
+        return cancel_payment(ledger, first).await;
+    }
+    let completion = ledger.wait_for_completion(&first, 0).await;
+    completion.map_or(TransferResult::Open(first), TransferResult::Certified)
 }
 
 async fn find_ambiguity(
@@ -72,7 +86,7 @@ async fn find_ambiguity(
 /// Returns whether `entry` is the answer even if its id is meant as a message's reference. A closed
 /// id or a rejected transfer is not: a message with that `EndToEndId` can settle.
 fn is_conclusive(Entry { instruction, outcome, .. }: &Entry) -> bool {
-    *outcome == Outcome::Settled
+    outcome.takes_keys()
         || !instruction.reference_hashes.is_empty()
         || get_linked_id(instruction.kind).is_some()
 }

@@ -8,7 +8,7 @@ use pelham_iso20022::{
     Payment, Reason, References, Rejection, format_time,
     pacs002::{LOST_KEY_DETAIL, Original, Status, TransactionStatus},
 };
-use pelham_types::{Entry, Outcome, Role, TransferId};
+use pelham_types::{Entry, Kind, Outcome, Role, TransferId};
 use serde::Serialize;
 
 use crate::message::MAX_RETURN_COUNT;
@@ -26,6 +26,9 @@ pub struct OutcomeCounts {
     /// Notices that were certified, now or earlier.
     #[serde(skip_serializing_if = "is_zero")]
     pub delivered_count: u64,
+    /// Reserved or queued: not paid, and not final.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub open_count: u64,
     /// Rejected, by the ledger or before submission, including conflicts.
     pub rejected_count: u64,
     /// Without a certified outcome.
@@ -43,6 +46,7 @@ impl OutcomeCounts {
         match status {
             Status::Settled { .. } => self.settled_count += 1,
             Status::Delivered { .. } => self.delivered_count += 1,
+            Status::Open { .. } => self.open_count += 1,
             Status::Rejected(_) => self.rejected_count += 1,
             Status::Pending => self.unknown_count += 1,
         }
@@ -55,6 +59,7 @@ impl Sum for OutcomeCounts {
             settled_count: total.settled_count + item.settled_count,
             already_settled_count: total.already_settled_count + item.already_settled_count,
             delivered_count: total.delivered_count + item.delivered_count,
+            open_count: total.open_count + item.open_count,
             rejected_count: total.rejected_count + item.rejected_count,
             unknown_count: total.unknown_count + item.unknown_count,
         })
@@ -67,6 +72,7 @@ impl fmt::Display for OutcomeCounts {
             settled_count,
             already_settled_count,
             delivered_count,
+            open_count,
             rejected_count,
             unknown_count,
         } = self;
@@ -76,6 +82,9 @@ impl fmt::Display for OutcomeCounts {
         }
         if *delivered_count > 0 {
             write!(formatter, "{delivered_count} delivered, ")?;
+        }
+        if *open_count > 0 {
+            write!(formatter, "{open_count} reserved or queued, ")?;
         }
         write!(formatter, "{rejected_count} rejected, {unknown_count} unknown")
     }
@@ -110,6 +119,9 @@ pub fn explain_result(result: &TransferResult, is_already_settled: bool) -> Opti
             _ => describe_repeat(time_ms),
         }),
         Status::Delivered { .. } => None,
+        Status::Open { .. } => Some(
+            "not paid yet; the stream gets the final outcome, and so does this request if it is sent again".into(),
+        ),
         Status::Pending => Some(
             "no certified outcome arrived and the transfer may still settle; submit it again with the same id".into(),
         ),
@@ -133,7 +145,9 @@ pub fn describe_record(id: TransferId) -> String {
 /// Returns the outcome's name, `conflict` or `unknown`.
 pub fn get_result_name(result: &TransferResult) -> &'static str {
     match result {
-        TransferResult::Certified(entry) => entry.get_entry().get_outcome_name(),
+        TransferResult::Certified(entry) | TransferResult::Open(entry) => {
+            entry.get_entry().get_outcome_name()
+        }
         TransferResult::Conflict(_) => "conflict",
         TransferResult::NoCreditorKey => "no_creditor_key",
         TransferResult::Unknown => "unknown",
@@ -146,23 +160,29 @@ pub fn get_status(result: &TransferResult) -> Status {
         TransferResult::Certified(entry) if is_delivered(entry.get_entry()) => {
             Status::Delivered { location: entry.get_cursor() }
         }
-        TransferResult::Certified(entry) => match Reason::from_outcome(entry.get_outcome()) {
-            None => Status::Settled {
-                location: entry.get_cursor(),
-                time_ms: entry.get_header().time_ms,
-            },
-            Some(reason) if entry.get_outcome() == Outcome::ExcessReturn => {
-                let detail = format!(
-                    "the return exceeds what is left of its original, or follows one without a RtrId or \
+        TransferResult::Certified(entry) | TransferResult::Open(entry) => {
+            match find_reason(entry) {
+                None if !entry.get_outcome().is_final() => Status::Open {
+                    location: entry.get_cursor(),
+                    is_queued: entry.get_outcome() == Outcome::Queued,
+                },
+                None => Status::Settled {
+                    location: entry.get_cursor(),
+                    time_ms: entry.get_header().time_ms,
+                },
+                Some(reason) if entry.get_outcome() == Outcome::ExcessReturn => {
+                    let detail = format!(
+                        "the return exceeds what is left of its original, or follows one without a RtrId or \
                      {MAX_RETURN_COUNT} others; a new attempt needs a new RtrId"
-                );
-                Status::Rejected(Rejection::new(reason, detail))
+                    );
+                    Status::Rejected(Rejection::new(reason, detail))
+                }
+                Some(reason) => {
+                    let detail = format!("{}; a new attempt needs a new id", describe_entry(entry));
+                    Status::Rejected(Rejection::new(reason, detail))
+                }
             }
-            Some(reason) => {
-                let detail = format!("{}; a new attempt needs a new id", describe_entry(entry));
-                Status::Rejected(Rejection::new(reason, detail))
-            }
-        },
+        }
         TransferResult::Conflict(entry) if !has_outcome(entry) => {
             Status::Rejected(Rejection::new(Reason::ConflictingId, RECORD_CONFLICT))
         }
@@ -188,7 +208,7 @@ pub(crate) fn build_status(
 ) -> TransactionStatus {
     let status = TransactionStatus::new(references, Some(id), get_status(result));
     match result {
-        TransferResult::Certified(entry) => TransactionStatus {
+        TransferResult::Certified(entry) | TransferResult::Open(entry) => TransactionStatus {
             is_repeat: !entry.is_own(),
             is_content_unverified: entry.is_content_unverified(),
             ..status
@@ -202,8 +222,21 @@ pub(crate) fn build_status(
 
 /// Returns the outcome and the location of `entry`, for the answer to its duplicate.
 pub(crate) fn describe_original(entry: &CertifiedEntry) -> Option<Original> {
-    let (location, reason) = (entry.get_cursor(), Reason::from_outcome(entry.get_outcome()));
-    has_outcome(entry).then_some(Original { location, reason })
+    let (location, is_open) = (entry.get_cursor(), !entry.get_outcome().is_final());
+    has_outcome(entry).then_some(Original { location, reason: find_reason(entry), is_open })
+}
+
+/// Returns why the payment of `entry` is rejected, if it is.
+fn find_reason(entry: &CertifiedEntry) -> Option<Reason> {
+    let Kind::Completion { reason_code, .. } = entry.get_entry().instruction.kind else {
+        return Reason::from_outcome(entry.get_outcome());
+    };
+    match (entry.get_outcome(), entry.get_first_entry().get_entry().instruction.kind) {
+        (Outcome::Expired, Kind::QueuedTransfer { .. }) => Some(Reason::InsufficientFunds),
+        (Outcome::Expired, Kind::LinkedReservation { .. }) => Some(Reason::LinkFailed),
+        (Outcome::Expired, _) => Some(Reason::AnswerTimeout),
+        (outcome, _) => reason_code.map(Reason::ByCreditor).or(Reason::from_outcome(outcome)),
+    }
 }
 
 /// Returns whether `entry` is a delivered notice of any release.

@@ -10,14 +10,14 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Appends records.
-pub(crate) struct SpoolWriter<T> {
+pub struct SpoolWriter<T> {
     file: BufWriter<File>,
     record_count: u64,
     record_type: PhantomData<T>,
 }
 
 /// Records that can be read any number of times.
-pub(crate) struct Spool<T> {
+pub struct Spool<T> {
     file: File,
     record_count: u64,
     record_type: PhantomData<T>,
@@ -30,17 +30,20 @@ struct PositionedReader<'a> {
 }
 
 impl<T: BorshSerialize> SpoolWriter<T> {
-    pub(crate) fn create() -> io::Result<Self> {
+    /// Creates the file.
+    pub fn create() -> io::Result<Self> {
         let file = BufWriter::new(tempfile::tempfile()?);
         Ok(Self { file, record_count: 0, record_type: PhantomData })
     }
 
-    pub(crate) fn append_record(&mut self, record: &T) -> io::Result<()> {
+    /// Appends `record`.
+    pub fn append_record(&mut self, record: &T) -> io::Result<()> {
         self.record_count += 1;
         record.serialize(&mut self.file)
     }
 
-    pub(crate) fn finish_writing(self) -> io::Result<Spool<T>> {
+    /// Flushes the records, and makes them readable.
+    pub fn finish_writing(self) -> io::Result<Spool<T>> {
         let file = self.file.into_inner()?;
         Ok(Spool { file, record_count: self.record_count, record_type: PhantomData })
     }
@@ -51,7 +54,8 @@ impl<T: BorshDeserialize> Spool<T> {
         self.record_count
     }
 
-    pub(crate) fn iter_records(&self) -> impl Iterator<Item = io::Result<T>> {
+    /// Iterates over the records, in their order.
+    pub fn iter_records(&self) -> impl Iterator<Item = io::Result<T>> {
         let mut reader = BufReader::new(PositionedReader { file: &self.file, offset: 0 });
         (0..self.record_count).map(move |_| T::deserialize_reader(&mut reader))
     }

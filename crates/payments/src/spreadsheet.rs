@@ -6,7 +6,7 @@ use std::borrow::Cow;
 ///
 /// A spreadsheet in another locale splits an unquoted field at a semicolon or tab, so the text
 /// after one is treated as the start of a cell too.
-pub(crate) fn escape_formula(text: &str) -> Cow<'_, str> {
+pub fn escape_formula(text: &str) -> Cow<'_, str> {
     const FORMULA_STARTS: [char; 4] = ['=', '+', '-', '@'];
     const CELL_ENDS: [char; 5] = [';', ',', '\t', '\r', '\n'];
     let is_formula = |cell: &str| cell.trim_start_matches([' ', '"']).starts_with(FORMULA_STARTS);

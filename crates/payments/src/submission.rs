@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use pelham_client::{
     CertifiedEntry, Client, Cursor, Lookup, PendingTransfer, ReadError, ReadOptions, Transfer,
@@ -25,11 +25,13 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    HeightTracker, Ledger, Unavailable,
+    HeightTracker, Ledger, Terms, Unavailable,
     content_queue::ContentQueue,
     legacy,
     links::find_conflicting_payment,
+    open_payments::find_latest_entry,
     registration::{self, Registry},
+    reservations::Reservations,
     stall::StallMonitor,
 };
 
@@ -54,7 +56,9 @@ pub struct Settler {
     pub(crate) client: Client,
     heights: Arc<HeightTracker>,
     pub(crate) registry: Arc<Registry>,
+    pub(crate) reservations: Arc<Reservations>,
     stall_monitor: Arc<StallMonitor>,
+    terms: Terms,
     timeout: Duration,
     /// The part of `timeout` that the process has spent before its first submission.
     start_delay: Arc<Mutex<Duration>>,
@@ -87,12 +91,23 @@ impl Settler {
             heights: Arc::new(HeightTracker::new(client.clone())),
             client,
             registry: Arc::default(),
+            reservations: Arc::default(),
             stall_monitor: Arc::default(),
+            terms: Terms::default(),
             timeout,
             start_delay: Arc::default(),
             is_aborted: false,
             cancellation: CancellationToken::new(),
         }
+    }
+
+    /// Sets the options of all submissions.
+    pub fn with_terms(self, terms: Terms) -> Self {
+        Self { terms, ..self }
+    }
+
+    pub(crate) fn get_client(&self) -> &Client {
+        &self.client
     }
 
     /// Shortens the timeout of the first submission by `delay`.
@@ -139,6 +154,12 @@ impl Settler {
 }
 
 impl Submission {
+    /// Replaces the options.
+    pub fn with_terms(mut self, terms: Terms) -> Self {
+        self.settler.terms = terms;
+        self
+    }
+
     /// Returns the client, for reads.
     pub fn get_client(&self) -> &Client {
         &self.settler.client
@@ -230,19 +251,36 @@ impl Submission {
     async fn wait_for_result(&self, pending: Option<PendingTransfer>) -> TransferResult {
         let Some(pending) = pending else { return TransferResult::Unknown };
         let result = self.run_until_deadline(tokio::task::unconstrained(pending)).await;
-        if let Some(TransferResult::Certified(entry) | TransferResult::Conflict(entry)) = &result {
+        let result = self.finish_open_payment(result.unwrap_or(TransferResult::Unknown)).await;
+        if let Some(entry) = result.get_entry() {
             self.settler.heights.record_header(entry.get_header());
             self.get_client().record_nonce_time(entry, self.started_at);
         }
-        result.unwrap_or(TransferResult::Unknown)
+        result
+    }
+
+    /// Replaces an open payment's result by its final one, if it has one or the terms wait for it. One
+    /// that is still open at the deadline stays so.
+    async fn finish_open_payment(&self, result: TransferResult) -> TransferResult {
+        let TransferResult::Open(first) = result else { return result };
+        let latest = match self.get_terms().waits_for(first.get_entry()) {
+            true => Box::pin(self.wait_for_completion(&first, 0)).await,
+            false if first.is_own() => Err(Unavailable),
+            false => match Box::pin(find_latest_entry(self, first.clone())).await {
+                // The payment may have ended long ago.
+                Err(Unavailable) => return TransferResult::Unknown,
+                latest => latest,
+            },
+        };
+        TransferResult::Certified(latest.unwrap_or(first)).separate_open()
     }
 
     /// Repeats a read that times out until the deadline. Boxes its future, so that a transaction that
     /// makes no read stays small.
-    pub(crate) async fn run_read<T, F: Future<Output = Result<T, ReadError>>>(
+    pub(crate) async fn run_read<T: Send, F: Future<Output = Result<T, ReadError>> + Send>(
         &self,
         weight: u32,
-        start_read: impl Fn() -> F,
+        start_read: impl Fn() -> F + Sync,
     ) -> Result<T, Unavailable> {
         let _permit = self.read_permits.acquire_many(weight).await.map_err(|_| Unavailable)?;
         self.read_cost.fetch_add(weight.into(), Ordering::Relaxed);
@@ -254,7 +292,7 @@ impl Submission {
                 }
             }
         };
-        self.run_until_deadline(Box::pin(read)).await.and_then(Result::ok).ok_or_else(|| {
+        self.run_until_deadline(read.boxed()).await.and_then(Result::ok).ok_or_else(|| {
             self.read_permits.close();
             Unavailable
         })
@@ -303,6 +341,10 @@ impl Ledger for Submission {
         self.get_registry().unique_transaction_id
     }
 
+    fn get_terms(&self) -> Terms {
+        self.settler.terms
+    }
+
     fn has_legacy_entries(&self) -> bool {
         self.get_client().get_network().genesis.may_have_legacy_entries()
     }
@@ -323,7 +365,8 @@ impl Ledger for Submission {
 
     async fn compare_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> TransferResult {
         let comparison = Box::pin(self.get_client().compare_entry(transfer, entry));
-        self.run_until_deadline(comparison).await.unwrap_or(TransferResult::Unknown)
+        let result = self.run_until_deadline(comparison).await;
+        self.finish_open_payment(result.unwrap_or(TransferResult::Unknown)).await
     }
 
     async fn find_entry(
@@ -332,6 +375,9 @@ impl Ledger for Submission {
         id: TransferId,
         min_height: Height,
     ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        if let Some(entry) = self.settler.reservations.take_entry((debtor, id)) {
+            return Ok(Some(entry));
+        }
         let options = ReadOptions { min_height, ..ReadOptions::default() };
         let weight = if (debtor, min_height) == (self.get_member(), 0) { 1 } else { READ_WEIGHT };
         let read = || self.get_client().lookup_transfer(debtor, id, options);
@@ -339,6 +385,15 @@ impl Ledger for Submission {
             Lookup::Found(entry) => Some(entry),
             Lookup::Absent { .. } => None,
         })
+    }
+
+    async fn wait_for_completion(
+        &self,
+        first: &CertifiedEntry,
+        min_height: Height,
+    ) -> Result<CertifiedEntry, Unavailable> {
+        let wait = self.get_client().wait_for_completion(first, min_height);
+        self.run_until_deadline(wait).await.and_then(Result::ok).ok_or(Unavailable)
     }
 
     async fn find_entry_at(&self, location: Cursor) -> Result<Option<CertifiedEntry>, Unavailable> {

@@ -1,4 +1,4 @@
-//! Funding or a change, while it collects the operators' approvals.
+//! Funding, a change, an answer or a control, while it collects approvals.
 
 use std::num::NonZeroU64;
 
@@ -23,7 +23,7 @@ pub struct ProposedAction {
     pub expires_at_ms: u64,
     /// What is done.
     pub action: Action,
-    /// The operators' signatures on all other fields and on the network id.
+    /// The approvers' signatures on all other fields and on the network id.
     pub approvals: Vec<Approval>,
 }
 
@@ -41,6 +41,23 @@ pub enum Action {
     },
     /// Changes the configuration.
     Change(Operation),
+    /// The operator's [acceptance](Instruction::new_accept) or rejection of a member's funding request.
+    Answer(Instruction),
+    /// A [`Kind::SetControl`] of `member`, which its administrators approve.
+    Control { member: AccountId, instruction: Instruction },
+}
+
+impl Action {
+    /// Returns the keys that may approve the action, and the number of them that must.
+    pub fn list_approvers(&self, configuration: &Configuration) -> (Vec<PublicKey>, u8) {
+        let Self::Control { member, .. } = self else {
+            let keys = configuration.operator_keys.iter_current().collect();
+            return (keys, configuration.operator_threshold);
+        };
+        let administrators =
+            configuration.get_account(*member).and_then(|x| x.administrators.clone());
+        administrators.map_or((Vec::new(), 1), |x| (x.keys, x.threshold))
+    }
 }
 
 impl ProposedAction {
@@ -52,6 +69,9 @@ impl ProposedAction {
                 Instruction::new(id, member, currency, amount, &self.build_payload())
             }
             Action::Change(ref operation) => operation.to_instruction(id),
+            Action::Answer(instruction) | Action::Control { instruction, .. } => {
+                Instruction { id, ..instruction }
+            }
         }
     }
 
@@ -70,18 +90,25 @@ impl ProposedAction {
             Action::Change(operation) => {
                 instruction.id == own.id && operation.matches_instruction(instruction)
             }
+            Action::Answer(_) | Action::Control { .. } => {
+                Instruction { nonce: own.nonce, ..*instruction } == own
+            }
         }
     }
 
     fn build_payload(&self) -> Vec<u8> {
         match &self.action {
-            Action::Fund { .. } => Vec::new(),
             Action::Change(operation) => operation.compute_digest().0.into(),
+            _ => Vec::new(),
         }
     }
 
-    /// Returns the message that operators sign.
+    /// Returns the message that approvers sign.
     pub fn compute_digest(&self, network_id: &Digest) -> Digest {
+        if let Action::Control { member, .. } = self.action {
+            let instructions = [self.to_instruction()];
+            return Approval::hash_controls(network_id, member, self.expires_at_ms, &instructions);
+        }
         Approval::hash_content(
             network_id,
             self.expires_at_ms,
@@ -103,7 +130,7 @@ impl ProposedAction {
         self.approvals.push(approval);
     }
 
-    /// Keeps one valid approval of each current operator key, and drops all others.
+    /// Keeps one valid approval of each current approver, and drops all others.
     pub fn retain_valid_approvals(&mut self, network_id: &Digest, configuration: &Configuration) {
         let message = self.compute_digest(network_id);
         let find_approval = |key| {
@@ -111,8 +138,8 @@ impl ProposedAction {
                 .iter()
                 .find(|approval| approval.key == key && approval.is_valid(&message))
         };
-        self.approvals =
-            configuration.operator_keys.iter_current().filter_map(find_approval).copied().collect();
+        let (keys, _) = self.action.list_approvers(configuration);
+        self.approvals = keys.into_iter().filter_map(find_approval).copied().collect();
     }
 
     /// Returns the bundle in which `debtor` submits the action, and that bundle's payloads.
@@ -138,8 +165,8 @@ impl ProposedAction {
         nonce: Option<NonZeroU64>,
     ) -> (Bundle, Vec<u8>) {
         let operation = match &self.action {
-            Action::Fund { .. } => None,
             Action::Change(operation) => Some(operation.clone()),
+            _ => None,
         };
         let payloads = self.build_payload();
         let instructions = vec![Instruction { nonce, ..self.to_instruction() }];

@@ -23,6 +23,10 @@ pub struct Arguments {
     file: PathBuf,
     #[command(flatten)]
     client: ClientArguments,
+    /// For a member's control: sign with this key from `pelham administrator keygen`. --config is then
+    /// the member's.
+    #[arg(long, value_name = "FILE")]
+    administrator_key: Option<PathBuf>,
     /// Only show the proposal.
     #[arg(long, conflicts_with_all = ["offline", "yes", "receipt"])]
     show: bool,
@@ -58,21 +62,33 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             let answer = io::stdin().lines().next().transpose()?;
             ensure!(answer.is_some_and(|line| line.trim() == "approve"), "nothing was signed");
         }
-        file.add_approval(&load_secret(&config.key_file)?).await?;
+        let key_file = arguments.administrator_key.as_ref().unwrap_or(&config.key_file);
+        file.add_approval(&load_secret(key_file)?).await?;
         file.save(&arguments.file)?;
     }
     if arguments.show || arguments.offline || !file.has_all_approvals() {
         arguments.client.output.print_value(&file.build_report()?)?;
         return Ok(Exit::Success);
     }
-    let session = arguments.client.open_operator_session().await?;
+    let session = match file.proposed.action {
+        Action::Control { member, .. } => {
+            let session = arguments.client.open_session().await?;
+            ensure!(
+                session.member == member,
+                "the proposal is signed, but only member {member} can submit it"
+            );
+            session
+        }
+        _ => arguments.client.open_operator_session().await?,
+    };
     let configuration = session.get_configuration();
     file.proposed.retain_valid_approvals(&network.id, configuration);
     if find_entry(&session, file.proposed.to_instruction().id).await?.is_none() {
-        let (count, threshold) = (file.proposed.approvals.len(), configuration.operator_threshold);
+        let (count, threshold) =
+            (file.proposed.approvals.len(), file.proposed.action.list_approvers(configuration).1);
         ensure!(
             count >= threshold.into(),
-            "the operator keys have changed: {count} of the approvals still count, and {threshold} are needed"
+            "the approvers' keys have changed: {count} of the approvals still count, and {threshold} are needed"
         );
         file.check_time_reset(&session).await?;
         file.check_spare_key(configuration)?;

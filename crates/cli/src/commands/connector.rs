@@ -125,6 +125,9 @@ fn parse_token_file(text: &str) -> anyhow::Result<TokenFile> {
 
 /// Logs each message type without a registered element, once the ledger answers.
 async fn warn_of_missing_elements(settler: Settler) {
+    if settler.begin_submission().get_client().get_member() == pelham_types::OPERATOR {
+        return;
+    }
     let elements = loop {
         match settler.fetch_elements().await {
             Ok(elements) => break elements,

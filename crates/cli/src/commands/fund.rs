@@ -1,21 +1,29 @@
-//! `pelham fund` and `pelham defund`: the settlement operator changes a member's balance.
+//! `pelham fund` and `pelham defund`: the settlement operator changes a member's balance, or the member asks for that.
 
 use anyhow::ensure;
 use pelham_client::TransferResult;
-use pelham_payments::settlement::is_already_settled;
-use pelham_types::{Action, derive_transfer_id};
+use pelham_iso20022::Funding;
+use pelham_payments::{
+    Terms, check_timeout, open_payments::build_funding_request, settlement::is_already_settled,
+};
+use pelham_types::{Action, OPERATOR, derive_transfer_id};
 
 use crate::{
     exit::Exit,
-    payment::{PaymentArguments, settle_transfer},
+    payment::{PaymentArguments, WaitArguments, settle_transfer},
     proposal::{ProposalArguments, check_reference},
 };
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The member: an index, a BIC or a clearing-system id.
+    /// As the operator: the member, by its index, BIC or clearing-system id.
     #[arg(long, value_name = "MEMBER")]
-    member: String,
+    member: Option<String>,
+    /// As a member: let the request expire after this long [default: an hour].
+    #[arg(long, value_name = "MS", conflicts_with = "member")]
+    timeout_ms: Option<u32>,
+    #[command(flatten)]
+    wait: WaitArguments,
     /// The reference of the deposit or withdrawal, or a UUID. Repeating it is safe.
     #[arg(long, value_name = "ID", value_parser = check_reference)]
     id: String,
@@ -33,7 +41,10 @@ pub enum Direction {
 }
 
 pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<Exit> {
-    let Arguments { member, id: reference, payment, proposal } = arguments;
+    let Some(member) = arguments.member.clone() else {
+        return request_funding(arguments, direction).await;
+    };
+    let Arguments { id: reference, payment, proposal, .. } = arguments;
     let session = payment.client.open_funding_session().await?;
     let id = derive_transfer_id(&reference);
     let mut transfer = payment.build_transfer(&session, id, session.find_member(&member)?)?;
@@ -66,4 +77,24 @@ pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<E
         is_already_settled(&result),
         Some(&reference),
     )
+}
+
+/// Asks the operator to change the member's own balance.
+async fn request_funding(arguments: Arguments, direction: Direction) -> anyhow::Result<Exit> {
+    let Arguments { id: reference, payment, proposal, timeout_ms, wait, .. } = arguments;
+    check_timeout(timeout_ms).map_err(anyhow::Error::msg)?;
+    let session = payment.client.open_payment_session().await?;
+    let (id, member) = (derive_transfer_id(&reference), session.member);
+    ensure!(member != OPERATOR, "--config names the operator; add --member");
+    let values = payment.build_transfer(&session, id, OPERATOR)?;
+    ensure!(
+        values.payload.is_empty() && proposal.file.is_none(),
+        "a member's request has no --payload and no --proposal"
+    );
+    let (currency, amount) =
+        (session.find_currency(values.currency)?, direction as i64 * values.amount);
+    let request = build_funding_request(id, Funding { member, currency, amount }, timeout_ms);
+    payment
+        .submit_transfer(&session, request, Terms { wait: wait.to_option(), ..Terms::default() })
+        .await
 }

@@ -4,17 +4,15 @@ use std::{fmt, path::PathBuf};
 
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
 use pelham_iso20022::derive_return_id;
-use pelham_payments::{
-    UNSEARCHABLE_REFERENCES, lookup_reference,
-    settlement::{describe_record, is_delivered},
-};
-use pelham_types::{Height, OPERATOR, Outcome, Role, TransferId, input::parse_transfer_id};
+use pelham_payments::{UNSEARCHABLE_REFERENCES, lookup_reference, settlement::describe_record};
+use pelham_types::{Height, OPERATOR, Role, TransferId, input::parse_transfer_id};
 use serde::Serialize;
 
 use crate::{
     exit::Exit,
     files,
     output::print_note,
+    payment::select_exit,
     session::{ClientArguments, ReadArguments, Session, convert_read_error},
     views::TransferView,
 };
@@ -86,8 +84,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         files::write_file(path, &payload.map_err(|error| Exit::Unknown.wrap_error(error))?)?;
     }
     session.output.print_value(&TransferView::from_entry(session.get_configuration(), &entry))?;
-    let is_success = matches!(entry.get_outcome(), Outcome::Settled | Outcome::Applied);
-    Ok(Exit::from_success(is_success || is_delivered(entry.get_entry())))
+    Ok(select_exit(entry.get_entry()))
 }
 
 /// Returns `entry` with the opening of its payload, or without it after a warning.

@@ -4,7 +4,9 @@ use std::{num::NonZeroU32, path::PathBuf};
 
 use anyhow::Context;
 use pelham_ceremony::{AccountCard, KeyArguments, Report};
-use pelham_types::{AccountId, AccountStatus, IdElement, MemberIdentity, Operation, PublicKeyPair};
+use pelham_types::{
+    AccountId, AccountStatus, IdElement, MemberIdentity, NewMember, Operation, PublicKeyPair,
+};
 
 use crate::{exit::Exit, output::Output, proposal::OperatorArguments};
 
@@ -26,8 +28,9 @@ pub enum Action {
     /// Open an account for a bank, or reopen its removed one.
     Add {
         /// The bank's card: account.json from `member keygen`, or member.json from `ceremony keygen`.
-        #[arg(long, value_name = "CARD")]
-        member: PathBuf,
+        /// With several cards, all accounts are opened or none, and none is reopened.
+        #[arg(long, value_name = "CARD", required = true, num_args = 1..)]
+        member: Vec<PathBuf>,
         /// UETR, TxId or EndToEndId: the element that identifies the new bank's pacs.008 and pacs.009
         /// payments, for ever [default: the bank runs `pelham register`].
         #[arg(long, value_name = "ELEMENT")]
@@ -67,6 +70,14 @@ pub enum Action {
         /// Lift the limit.
         #[arg(long, conflicts_with = "transfers_per_second")]
         lift: bool,
+    },
+    /// Set the most reserved and queued payments that a member may have.
+    OpenLimit {
+        #[command(flatten)]
+        target: Target,
+        /// The number of payments [default: an equal share of the ledger's capacity].
+        #[arg(long)]
+        count: Option<u32>,
     },
     /// Revoke a member's key. It can still be paid.
     RevokeKey(Target),
@@ -116,16 +127,26 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
             output.print_value(&Report::CardCreated { card_file }).map(|()| Exit::Success)
         }
         Action::Add { member, id_element, operator } => {
-            let AccountCard { identity, client_key: key, encryption_key } = AccountCard::load(
-                &member,
-            )
-            .context("--member must be the card that the bank's `pelham member keygen` wrote")?;
-            let session = operator.client.open_operator_session().await?;
-            let operation = match id_element {
-                Some(id_element) => Operation::AddRegisteredMember { identity, key, id_element },
-                None => Operation::AddMember { identity, key },
+            let load_card = |path: &PathBuf| {
+                let AccountCard { identity, client_key: key, encryption_key } =
+                    AccountCard::load(path).context(
+                        "--member must be the card that the bank's `pelham member keygen` wrote",
+                    )?;
+                Ok((NewMember { identity, key, id_element }, PublicKeyPair { key, encryption_key }))
             };
-            let operation = operation.with_encryption_keys([PublicKeyPair { key, encryption_key }]);
+            let (members, key_pairs): (Vec<_>, Vec<_>) =
+                member.iter().map(load_card).collect::<anyhow::Result<_>>()?;
+            let session = operator.client.open_operator_session().await?;
+            let operation = match (<[_; 1]>::try_from(members), id_element) {
+                (Ok([NewMember { identity, key, .. }]), Some(id_element)) => {
+                    Operation::AddRegisteredMember { identity, key, id_element }
+                }
+                (Ok([NewMember { identity, key, .. }]), None) => {
+                    Operation::AddMember { identity, key }
+                }
+                (Err(members), _) => Operation::AddMembers(members),
+            };
+            let operation = operation.with_encryption_keys(key_pairs);
             operator.run_operation(&session, operation).await
         }
         Action::Remove(target) => target.set_status(AccountStatus::Removed).await,
@@ -151,6 +172,9 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
                     max_transfers_per_second,
                 })
                 .await
+        }
+        Action::OpenLimit { target, count: limit } => {
+            target.change_account(|member| Operation::SetOpenPaymentLimit { member, limit }).await
         }
         Action::RevokeKey(target) => {
             target.change_account(|member| Operation::ReplaceKey { member, key: None }).await

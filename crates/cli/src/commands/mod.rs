@@ -9,6 +9,7 @@ mod cluster;
 mod committee;
 mod configuration;
 mod connector;
+mod control;
 mod demo;
 mod evidence;
 mod fund;
@@ -18,9 +19,11 @@ mod member;
 mod migrate;
 mod network;
 mod network_restart;
+mod open_payments;
 mod register;
 mod resolve;
 mod rules;
+mod scheme;
 mod share_check;
 mod statement;
 mod submit;
@@ -45,8 +48,20 @@ pub enum Command {
     Transfer(transfer::Arguments),
     /// Settle CSV files or ISO 20022 messages.
     Submit(submit::Arguments),
+    /// Accept a reserved payment as its creditor, or a funding request as the operator.
+    Accept(open_payments::AnswerArguments),
+    /// Reject one, with a reason.
+    Reject(open_payments::RejectArguments),
+    /// Take one's payment out of the queue.
+    Cancel(open_payments::CancelArguments),
+    /// Pay one's legs of a link, which settle together with all others or not at all.
+    Link(open_payments::LinkArguments),
     /// Show certified balances.
     Balance(balance::Arguments),
+    /// Show an account's available and reserved amounts, limits and flags.
+    Account(control::AccountArguments),
+    /// Set or remove a limit or a flag of one's account, or freeze it.
+    Control(control::ControlArguments),
     /// Show a transfer's certified outcome, and save its receipt or payload.
     Lookup(lookup::Arguments),
     /// Show or set the element that identifies one's ISO 20022 payments.
@@ -67,9 +82,9 @@ pub enum Command {
     Verify(verify::Arguments),
     /// Create a network's keys and genesis with the other members, without a trusted dealer.
     Ceremony(ceremony::Arguments),
-    /// Add to a member's balance, as the settlement operator.
+    /// Add to a member's balance as the settlement operator, or ask for that as the member.
     Fund(fund::Arguments),
-    /// Take from a member's balance, as the settlement operator.
+    /// Take from a member's balance as the settlement operator, or ask for that as the member.
     Defund(fund::Arguments),
     /// Show the certified members, currencies and keys.
     Configuration(configuration::Arguments),
@@ -79,6 +94,15 @@ pub enum Command {
     /// Add, suspend, change or remove a bank.
     #[command(subcommand)]
     Member(member::Action),
+    /// Create or set the keys that may loosen a member's limits.
+    #[command(subcommand)]
+    Administrator(control::AdministratorAction),
+    /// Show or change the indirect participants.
+    #[command(subcommand)]
+    Directory(scheme::DirectoryAction),
+    /// Set the end of the business day.
+    #[command(subcommand)]
+    Cutover(scheme::CutoverAction),
     /// Replace, add, remove or move validators.
     #[command(subcommand)]
     Committee(committee::Action),
@@ -100,7 +124,7 @@ pub enum Command {
     /// Change the member that can read all payloads.
     #[command(subcommand)]
     Supervisor(network::SupervisorAction),
-    /// Sign another operator's proposal, and submit it once it has enough approvals.
+    /// Sign a proposal as an operator or administrator, and submit it once it has enough approvals.
     Approve(approve::Arguments),
     /// Replay a validator's data directory, and check every certificate and total.
     Audit(audit::Arguments),
@@ -117,6 +141,17 @@ impl Command {
             Self::Validator(action) => validator::run(action),
             Self::Transfer(arguments) => block_on(transfer::run(arguments)),
             Self::Submit(arguments) => block_on(submit::run(arguments)),
+            Self::Accept(arguments) => block_on(open_payments::answer_reservation(arguments, None)),
+            Self::Reject(open_payments::RejectArguments { answer, reason }) => {
+                block_on(open_payments::answer_reservation(answer, Some(reason)))
+            }
+            Self::Cancel(arguments) => block_on(open_payments::cancel_transfer(arguments)),
+            Self::Link(arguments) => block_on(open_payments::submit_link(arguments)),
+            Self::Account(arguments) => block_on(control::show_account(arguments)),
+            Self::Control(arguments) => block_on(control::set_control(arguments)),
+            Self::Administrator(action) => block_on(control::run_administrator_action(action)),
+            Self::Directory(action) => block_on(scheme::run_directory_action(action)),
+            Self::Cutover(action) => block_on(scheme::set_cutover(action)),
             Self::Balance(arguments) => block_on(balance::run(arguments)),
             Self::Lookup(arguments) => block_on(lookup::run(arguments)),
             Self::Register(arguments) => block_on(register::run(arguments)),

@@ -8,7 +8,9 @@ use std::{
 
 use anyhow::Context;
 use pelham_client::ReadError;
-use pelham_payments::statement::{Bound, Format, Statement, StatementError, StatementOptions};
+use pelham_statements::{
+    Bound, Day, Detail, Format, Period, Statement, StatementError, StatementOptions,
+};
 use pelham_types::Height;
 use serde::Serialize;
 
@@ -36,7 +38,10 @@ pub struct Arguments {
     /// The end, exclusive.
     #[arg(long, value_name = "TIME", value_parser = Bound::parse_time)]
     to_time: Option<Bound>,
-    /// `csv`, `camt053` or `json` [default: csv, or json with --json and no --output].
+    /// Instead of a range: the date of a closed business day, or `today` for the open one.
+    #[arg(long, conflicts_with_all = ["from_height", "to_height", "from_time", "to_time"])]
+    date: Option<Day>,
+    /// `csv`, `camt052`, `camt053`, `camt054` or `json` [default: csv, or json with --json and no --output].
     #[arg(long, value_parser = |text: &str| serde_json::from_value::<Format>(text.into()))]
     format: Option<Format>,
     /// Write the statement to this file, and print a summary.
@@ -45,6 +50,9 @@ pub struct Arguments {
     /// Omit the banks' references, so that no payload is read.
     #[arg(long)]
     no_references: bool,
+    /// List no entries, only their numbers and sums. For a closed day the ledger has certified those.
+    #[arg(long)]
+    totals: bool,
 }
 
 #[derive(Serialize)]
@@ -56,18 +64,25 @@ struct Summary {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let session = arguments.client.open_read_session(&arguments.read).await?;
-    let range = (
+    let range = Period::Range(
         arguments.from_height.map(Bound::Height).or(arguments.from_time),
         arguments.to_height.map(Bound::Height).or(arguments.to_time),
     );
+    let period = arguments.date.map_or(range, Period::Day);
+    arguments.format.map_or(Ok(()), |x| x.check_period(period)).map_err(anyhow::Error::msg)?;
+    let session = arguments.client.open_read_session(&arguments.read).await?;
     let progress = start_progress_bar(0, "blocks");
     let on_progress = |block_count, total_count| {
         progress.set_length(total_count);
         progress.set_position(block_count);
     };
-    let (read, include_references) = (arguments.read.to_options(), !arguments.no_references);
-    let options = StatementOptions { range, read, include_references, page_limit: None };
+    let detail = match (arguments.totals, arguments.no_references) {
+        (true, _) => Detail::Totals,
+        (false, true) => Detail::Entries,
+        (false, false) => Detail::References,
+    };
+    let read = arguments.read.to_options();
+    let options = StatementOptions { period, cursor: None, read, detail, page_limit: None };
     let statement =
         Statement::fetch(&session.client, options, on_progress).await.map_err(convert_error)?;
     progress.finish_and_clear();

@@ -6,7 +6,11 @@ use pelham_types::{
     input::{parse_deadline, parse_transfer_id},
 };
 
-use crate::{exit::Exit, output::print_note, payment::PaymentArguments};
+use crate::{
+    exit::Exit,
+    output::print_note,
+    payment::{PaymentArguments, TermsArguments},
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,14 +20,20 @@ pub struct Arguments {
     /// A UUID or any other unique reference. Repeating it is safe [default: a new UUID].
     #[arg(long, value_name = "ID", value_parser = |text: &str| parse_transfer_id(text).map(|_| text.to_owned()))]
     id: Option<String>,
-    /// Do not settle after this time, such as 2027-01-04T17:00:00+01:00 [default: in 10 minutes].
+    /// Do not settle after this time, such as 2027-01-04T17:00:00+01:00 [default: in 10 minutes,
+    /// or after --timeout-ms].
     #[arg(long, value_name = "TIME", value_parser = parse_deadline)]
     deadline: Option<u64>,
     #[command(flatten)]
     payment: PaymentArguments,
+    #[command(flatten)]
+    terms: TermsArguments,
 }
 
-pub async fn run(Arguments { to, id, deadline, payment }: Arguments) -> anyhow::Result<Exit> {
+pub async fn run(
+    Arguments { to, id, deadline, payment, terms }: Arguments,
+) -> anyhow::Result<Exit> {
+    let terms = terms.to_terms(false)?;
     let session = payment.client.open_member_session().await?;
     let creditor = session.find_member(&to)?;
     ensure!(creditor != session.member, "--to {to} is the paying member; name another member");
@@ -35,5 +45,5 @@ pub async fn run(Arguments { to, id, deadline, payment }: Arguments) -> anyhow::
         // Printed first, so that the id survives a crash or a failure of standard output.
         print_note(format_args!("to retry this payment, add --id {}", transfer.id));
     }
-    payment.submit_transfer(&session, transfer).await
+    payment.submit_transfer(&session, terms.apply_to(transfer), terms).await
 }

@@ -1,11 +1,12 @@
 //! What an approver reads. It is derived from the signed values, and shows all of them.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use pelham_crypto::signature::PublicKey;
+use pelham_payments::controls::describe_control;
 use pelham_types::{
     AccountId, AccountStatus, Action, Administrators, Configuration, Currency, Cutover,
-    DirectoryEntry, MemberIdentity, NewMember, Operation, ValidatorAddresses, ValidatorInfo,
-    ValidatorSetChange,
+    DirectoryEntry, Instruction, Kind, MemberIdentity, NewMember, Operation, ValidatorAddresses,
+    ValidatorInfo, ValidatorSetChange,
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
 
@@ -23,6 +24,19 @@ pub fn describe_action(action: &Action, configuration: &Configuration) -> anyhow
     };
     let operation = match action {
         Action::Change(operation) => operation,
+        Action::Answer(instruction) => {
+            return describe_answer(instruction, &name(&instruction.creditor), configuration);
+        }
+        Action::Control { member, instruction } => {
+            let Kind::SetControl { control } = instruction.kind else {
+                bail!("the action sets no control")
+            };
+            return Ok(format!(
+                "for {}, {}",
+                name(member),
+                describe_control(configuration, control, instruction)
+            ));
+        }
         Action::Fund { member, currency: code, amount, .. } => {
             let (_, currency) = (configuration.find_currency(*code))
                 .with_context(|| format!("the network does not settle {code}"))?;
@@ -289,4 +303,23 @@ fn is_same_bank(
     let clearing_id = identity.clearing_id.as_deref();
     account.name == identity.name
         && clearing_id.and_then(|id| find_member_by_clearing_id(configuration, id)) == Some(member)
+}
+
+fn describe_answer(
+    answer: &Instruction,
+    member: &str,
+    configuration: &Configuration,
+) -> anyhow::Result<String> {
+    let (decision, id) = match answer.kind {
+        Kind::Accept { payment_id, .. } => ("accept".to_owned(), payment_id),
+        Kind::Reject { payment_id, reason_code, .. } => {
+            (format!("reject with {reason_code}"), payment_id)
+        }
+        _ => bail!("the action is no answer"),
+    };
+    let amount = configuration
+        .find_display_currency(answer.currency)
+        .format_amount(answer.amount.unsigned_abs());
+    let verb = if answer.amount < 0 { "fund" } else { "defund" };
+    Ok(format!("{decision} the request {id} to {verb} {member} by {amount} {}", answer.currency))
 }

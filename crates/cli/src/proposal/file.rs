@@ -107,11 +107,16 @@ impl ProposalFile {
         Ok(write_atomically(path, (content + "\n").as_bytes(), PUBLIC_MODE)?)
     }
 
-    /// Signs with the one of `keys` that is a current operator key.
+    /// Signs with the one of `keys` that may approve the action.
     pub async fn add_approval(&mut self, keys: &ClientKeys) -> anyhow::Result<()> {
-        let operator_keys = &self.certified.configuration.operator_keys;
-        let key = (keys.iter().find(|key| operator_keys.is_current(&key.get_public_key())))
-            .context("--config names no key that was an operator's when the proposal was made")?;
+        let (approvers, _) = self.proposed.action.list_approvers(&self.certified.configuration);
+        let key = keys.iter().find(|key| approvers.contains(&key.get_public_key()));
+        let key = key.context(match self.proposed.action {
+            Action::Control { .. } => {
+                "--administrator-key names no key that was the member's administrator's when the proposal was made"
+            }
+            _ => "--config names no key that was an operator's when the proposal was made",
+        })?;
         let digest = self.proposed.compute_digest(&self.network_id);
         let signature = Signer::new(key).sign_digest(&digest).await?;
         self.proposed.insert_approval(Approval { key: key.get_public_key(), signature });
@@ -236,7 +241,8 @@ impl ProposalFile {
     }
 
     pub fn has_all_approvals(&self) -> bool {
-        self.proposed.approvals.len() >= self.certified.configuration.operator_threshold.into()
+        self.proposed.approvals.len()
+            >= self.proposed.action.list_approvers(&self.certified.configuration).1.into()
     }
 
     pub fn build_report(&self) -> anyhow::Result<ProposalReport> {
@@ -257,7 +263,7 @@ impl ProposalFile {
             expires_at: format_time(proposed.expires_at_ms),
             digest: proposed.compute_digest(&self.network_id),
             approved_by: proposed.approvals.iter().map(|approval| approval.key).collect(),
-            required_approvals: configuration.operator_threshold,
+            required_approvals: proposed.action.list_approvers(configuration).1,
         })
     }
 }

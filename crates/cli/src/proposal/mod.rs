@@ -51,7 +51,7 @@ pub struct OperatorArguments {
 /// The options that defer an action until other operators have approved it.
 #[derive(clap::Args)]
 pub struct ProposalArguments {
-    /// Submit nothing, and write this new file for `pelham approve`, with your own approval.
+    /// Submit nothing, and write this new file for `pelham approve`, with your own approval as an operator.
     #[arg(long = "proposal", id = "proposal", value_name = "FILE", conflicts_with = "receipt")]
     pub file: Option<PathBuf>,
     /// The time after which the proposal expires.
@@ -97,7 +97,7 @@ pub fn check_reference(text: &str) -> anyhow::Result<String> {
 impl OperatorArguments {
     /// Fails if the options rule out any operation. Call it before a step that has an effect.
     pub fn check_options(&self, session: &Session) -> anyhow::Result<()> {
-        self.proposal.check_options(session)?;
+        self.proposal.check_options(session, false)?;
         self.receipt.as_deref().map_or(Ok(()), files::check_writable)
     }
 
@@ -118,7 +118,17 @@ impl OperatorArguments {
         nonce: Option<CommandNonce>,
     ) -> anyhow::Result<Exit> {
         let reference = self.id.clone().unwrap_or_else(|| TransferId::now_v7().to_string());
-        let action = Action::Change(operation);
+        self.run_action(session, reference, Action::Change(operation), nonce).await
+    }
+
+    /// Submits `action` and prints its outcome, or saves it as a proposal.
+    pub async fn run_action(
+        &self,
+        session: &Session,
+        reference: String,
+        action: Action,
+        nonce: Option<CommandNonce>,
+    ) -> anyhow::Result<Exit> {
         if self.proposal.save_if_requested(session, &reference, &action).await? {
             return Ok(Exit::Success);
         }
@@ -221,7 +231,7 @@ async fn build_immediate_action(
 
 impl ProposalArguments {
     /// Fails unless the session's signature suffices, or the proposal's file can be created.
-    fn check_options(&self, session: &Session) -> anyhow::Result<()> {
+    fn check_options(&self, session: &Session, is_control: bool) -> anyhow::Result<()> {
         let Some(path) = &self.file else {
             let threshold = session.get_configuration().operator_threshold;
             ensure!(
@@ -231,7 +241,15 @@ impl ProposalArguments {
             );
             return Ok(());
         };
-        ensure!(session.member == OPERATOR, "only operators use --proposal");
+        if is_control {
+            let account = session.get_configuration().get_account(session.member);
+            ensure!(
+                account.is_some_and(|account| account.administrators.is_some()),
+                "the member has no administrators; the operator sets them with `pelham administrator set`"
+            );
+        } else {
+            ensure!(session.member == OPERATOR, "only operators use --proposal");
+        }
         ensure!(
             !path.exists(),
             "{} exists and may hold approvals; name a new file",
@@ -248,7 +266,8 @@ impl ProposalArguments {
         reference: &str,
         action: &Action,
     ) -> anyhow::Result<bool> {
-        self.check_options(session)?;
+        let is_control = matches!(action, Action::Control { .. });
+        self.check_options(session, is_control)?;
         let Some(path) = &self.file else { return Ok(false) };
         // Read before the time, so that `approve` detects each reset that follows that time.
         let certified = session.client.fetch_configuration(ReadOptions::default()).await;
@@ -262,7 +281,9 @@ impl ProposalArguments {
         check_action(session, &proposed).await?;
         let mut file = ProposalFile::new(&session.network, proposed, certified);
         file.check_expiry()?;
-        file.add_approval(&session.keys).await?;
+        if !is_control {
+            file.add_approval(&session.keys).await?;
+        }
         file.save(path)?;
         session.output.print_value(&file.build_report()?)?;
         Ok(true)
@@ -303,7 +324,7 @@ pub async fn submit_action(
             saved = receipt_file.map(|path| files::write_receipt(path, &receipt));
         }
         TransferResult::Conflict(_) => (report.outcome, exit) = ("conflict", Exit::Rejected),
-        TransferResult::NoCreditorKey | TransferResult::Unknown => {}
+        TransferResult::Open(_) | TransferResult::NoCreditorKey | TransferResult::Unknown => {}
     }
     if let (Some((_, key)), Exit::Success, Some(min_height)) =
         (operation.get_added_member(), exit, report.height)

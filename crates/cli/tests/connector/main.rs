@@ -28,6 +28,7 @@ mod refusals;
 mod rejections;
 mod reloading;
 mod repeats;
+mod scheme;
 mod scopes;
 mod slow_link;
 mod spellings;

@@ -12,6 +12,7 @@ use crate::{
 fn each_route_accepts_only_tokens_with_its_scope() {
     let cluster = TestCluster::start();
     let arguments = "--scoped-token-file metrics=metrics --scoped-token-file read=read \
+                     --scoped-token-file control=control \
                      --scoped-token-file submit=submit --scoped-token-file submit,read=submit,read";
     let connector = TestConnector::start(&cluster, 0, arguments);
     let document = connector.get_path("/openapi.json").expect_json(200);
@@ -19,9 +20,10 @@ fn each_route_accepts_only_tokens_with_its_scope() {
     for (path, item) in document["paths"].as_object().unwrap() {
         for (method, operation) in item.as_object().unwrap() {
             let scope = operation["security"][0]["token"][0].as_str().unwrap();
-            assert_eq!(method != "get", scope == "submit", "{method} {path}");
+            let write_scope = if path == "/v1/controls" { "control" } else { "submit" };
+            assert_eq!(method != "get", scope == write_scope, "{method} {path}");
             metrics_paths.extend((scope == "metrics").then_some(path));
-            for scopes in ["metrics", "read", "submit", "submit,read"] {
+            for scopes in ["control", "metrics", "read", "submit", "submit,read"] {
                 // The invalid query ends a permitted request early.
                 let url = format!("{}{}?cursor=x", connector.url, path.replace(['{', '}'], ""));
                 let request =

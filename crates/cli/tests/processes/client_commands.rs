@@ -152,7 +152,6 @@ fn usage_errors_exit_with_2_before_anything_is_sent() {
         (OPERATOR.0, "fund --member 1 --amount 1 --currency EUR", "--id <ID>"),
         (OPERATOR.0, "defund --member 1 --amount 1 --currency EUR", "--id <ID>"),
         (OPERATOR.0, "submit large", "names the operator"),
-        (OPERATOR.0, "connector --listen 127.0.0.1:0", "names the operator"),
         (OPERATOR.0, "transfer --to 1 --amount 1 --currency EUR", "use `pelham fund`"),
         (0, "balance --validator 6", "6"),
         (0, "block 0", "invalid value"),

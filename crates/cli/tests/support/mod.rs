@@ -142,7 +142,7 @@ impl TestCluster {
         Some((response.status().as_u16(), response.body_mut().read_to_string().ok()?))
     }
 
-    fn build_scratch_command(&self, arguments: &str) -> Command {
+    pub fn build_scratch_command(&self, arguments: &str) -> Command {
         let mut command = build_command_in(self.directory.path(), arguments);
         command.envs(self.environment.clone());
         command

@@ -118,7 +118,7 @@ impl Reader {
                     let range =
                         EntryRange { first_position: position, entries: vec![entry], merkle_proof };
                     let entry = ProvedRange::new(&proof, range)?
-                        .select_entries(|x| (x.debtor, x.instruction.id) == (debtor, id))
+                        .select_entries(|x| x.get_key() == (debtor, id))
                         .next();
                     entry.map(Lookup::Found).ok_or(InvalidResponse::Mismatch)
                 }

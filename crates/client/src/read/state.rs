@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use pelham_types::{
-    AccountId, CertifiedBalances, CertifiedConfiguration, Configuration, HeaderProof, Height,
-    ValidatorIndex,
+    AccountId, CertifiedAccount, CertifiedBalances, CertifiedConfiguration, Configuration,
+    HeaderProof, Height, ValidatorIndex,
     client_protocol::{ClientRequest, ServerMessage},
 };
 use tokio::time::{Instant, timeout_at};
@@ -68,6 +68,26 @@ impl Reader {
             .with_deadline(deadline)
             .next_answer(1, verify)
             .await
+    }
+
+    pub async fn get_account(
+        &self,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<CertifiedAccount, ReadError> {
+        let deadline = self.get_deadline();
+        let min_height = self.select_min_height(None, options, deadline).await?;
+        let verify = |response| async move {
+            let certified = match response {
+                ServerMessage::Account(certified) if certified.account == account => certified,
+                _ => return Err(InvalidResponse::Mismatch),
+            };
+            certified.verify_commitment()?;
+            self.verify_height(&certified.proof, None, min_height).await.map(|()| *certified)
+        };
+        let fetch =
+            self.start_fetch(ClientRequest::Account { account, min_height }, options.validator);
+        fetch.with_deadline(deadline).next_answer(1, verify).await
     }
 
     pub async fn fetch_configuration(

@@ -19,8 +19,11 @@ use tokio::{
 };
 
 use super::{
-    Caller, SharedState, get_reserved_bytes, key_refresh::wait_for_lease,
-    ledger_clock::SubmissionClock, pending_bundle::PendingBundle,
+    Caller, SharedState, get_reserved_bytes,
+    key_refresh::wait_for_lease,
+    ledger_clock::SubmissionClock,
+    link_assembler::{LinkAssembler, get_bundled_link},
+    pending_bundle::PendingBundle,
 };
 use crate::{Transfer, endpoint::Endpoint, read::Reader, routing::BundleId};
 
@@ -42,6 +45,7 @@ pub(super) async fn run_bundler(
     let mut next_bundle_at = Instant::now();
     let clock = shared.ledger_clock.subscribe();
     let lifetime_ms = u64::try_from(endpoint.options.expiry.as_millis()).unwrap_or(u64::MAX);
+    let link_assembler = LinkAssembler::new(Arc::clone(&shared));
     while let Some(first) = transfers.recv().await {
         shared.start_signal.notify_one();
         if timeout_at(first.1.deadline, shared.wait_until_ready()).await.is_err() {
@@ -57,6 +61,8 @@ pub(super) async fn run_bundler(
         let mut items = Vec::from_iter(iter::once(first).chain(others));
         wait_for_lease(&reader, &shared, &mut items).await;
         let now_ms = clock.borrow().get_time_ms();
+        link_assembler.assemble_links(&mut items);
+        items.iter_mut().for_each(|item| item.0.start_timeout(now_ms));
         for items in split_into_bundles(items, max_transfers, now_ms) {
             let Ok(slot) = bundles.clone().reserve_owned().await else { return };
             let (endpoint, shared, id) = (Arc::clone(&endpoint), Arc::clone(&shared), next_id);
@@ -94,7 +100,7 @@ pub(super) async fn run_bundler(
 }
 
 /// Splits `items` into the fewest valid bundles, each with the expiry time of its first transfer.
-/// Transfers with equal expiry times keep their order, and no group is split.
+/// Transfers with equal expiry times keep their order, and no group or link is split.
 fn split_into_bundles<T>(
     mut items: Vec<(Transfer, T)>,
     max_transfers: usize,
@@ -103,8 +109,14 @@ fn split_into_bundles<T>(
     let mut bundles: Vec<Vec<(Transfer, T)>> = Vec::new();
     let (mut payload_bytes, mut instruction_count) = (0, 0);
     items.sort_by_key(|item| item.0.expires_at_ms);
-    for item in items {
-        let (id_count, stored_bytes) = (item.0.iter_ids().count(), item.0.get_max_stored_bytes());
+    let mut items = items.into_iter();
+    while let Some(item) = items.next() {
+        let leg_count = get_bundled_link(&item.0).map_or(1, |link| link.leg_count.into());
+        let other_legs = Vec::from_iter(items.by_ref().take(leg_count - 1));
+        let legs = iter::once(&item).chain(&other_legs).map(|item| &item.0);
+        let (id_count, stored_bytes) = legs.fold((0, 0), |sums, leg| {
+            (sums.0 + leg.iter_ids().count(), sums.1 + leg.get_max_stored_bytes())
+        });
         instruction_count += id_count;
         payload_bytes += stored_bytes;
         let earliest_expiry_ms = (item.0.expires_at_ms)
@@ -116,11 +128,11 @@ fn split_into_bundles<T>(
                     && payload_bytes <= Bundle::MAX_TOTAL_PAYLOAD_BYTES
                     && bundle[0].0.expires_at_ms >= earliest_expiry_ms =>
             {
-                bundle.push(item);
+                bundle.extend(iter::once(item).chain(other_legs));
             }
             _ => {
                 (instruction_count, payload_bytes) = (id_count, stored_bytes);
-                bundles.push(vec![item]);
+                bundles.push(iter::once(item).chain(other_legs).collect());
             }
         }
     }
@@ -148,6 +160,12 @@ mod tests {
         let keyed = small.clone().with_keys([1, 2].map(pelham_types::TransferId::from_u128));
         assert_eq!(get_bundle_lengths(vec![keyed; 100]), [85, 15]);
         assert_eq!(get_bundle_lengths(vec![large; 17]), [7, 7, 3]);
+        let link = pelham_types::Link { digest: pelham_types::Digest::ZERO, leg_count: 10 };
+        let leg = small.clone().with_kind(pelham_types::Kind::LinkedTransfer { link });
+        assert_eq!(
+            get_bundle_lengths([vec![small.clone(); 250], vec![leg; 20]].concat()),
+            [250, 20]
+        );
         assert_eq!(get_bundle_lengths(expiring.into()), [2, 2, 1, 2, 1]);
     }
 }

@@ -14,6 +14,7 @@ mod intake;
 mod key_refresh;
 mod ledger_clock;
 mod link;
+mod link_assembler;
 mod migration;
 mod pending_bundle;
 mod stale_keys;
@@ -118,6 +119,7 @@ impl Caller {
     /// Delivers `result`, unless the caller already has one.
     fn send_result(&mut self, result: TransferResult) {
         self.slot = None;
+        let result = result.separate_open();
         match self.responder.take() {
             // The caller may have dropped the future.
             Some(Responder::Future(sender)) => drop(sender.send(result)),

@@ -38,6 +38,8 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Admission {
     body_bytes: Arc<Semaphore>,
     transfers: Arc<Semaphore>,
+    /// Apart from `transfers`, or two banks whose payments await each other would both be blocked.
+    answers: Arc<Semaphore>,
     bulk_reads: Arc<Semaphore>,
     streams: Arc<Semaphore>,
     max_pending_transfers: u32,
@@ -53,6 +55,7 @@ impl Admission {
         Self {
             body_bytes: Arc::new(Semaphore::new(MAX_PENDING_BODY_BYTES)),
             transfers: Arc::new(Semaphore::new(max_pending_transfers as usize)),
+            answers: Arc::new(Semaphore::new(max_pending_transfers as usize)),
             bulk_reads: Arc::new(Semaphore::new(MAX_BULK_READ_COUNT)),
             streams: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
             max_pending_transfers,
@@ -88,6 +91,15 @@ impl Admission {
             acquire_permits(&self.body_bytes, excess_bytes, "pending request bytes")?,
             body_permit,
         ])
+    }
+
+    /// Like [`Self::reserve_transfers`], for `count` answers to reservations.
+    pub(super) fn reserve_answers(
+        &self,
+        count: usize,
+    ) -> Result<Option<OwnedSemaphorePermit>, ApiError> {
+        let count = count.min(self.max_pending_transfers as usize);
+        (count > 0).then(|| acquire_permits(&self.answers, count, "pending answers")).transpose()
     }
 
     /// The handler returns the permit with its response.

@@ -13,15 +13,19 @@ use pelham_iso20022::{
     Rejection, format_ledger_reference,
     pacs002::{Original, Status, StatusReport, TransactionStatus},
 };
-use pelham_payments::message::{PreparedMessage, render_report};
-use pelham_types::{Configuration, TransferId};
+use pelham_payments::{
+    Priority, SettlementMode, Terms,
+    message::{PreparedMessage, render_report},
+};
+use pelham_types::{Configuration, LinkLeg, TransferId};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Service,
     error::ApiError,
     extract::{Query, parse_json},
+    link_request::{LegRequest, parse_legs},
     openapi::Binary,
     request_log::RequestRecord,
     uncancelable::run_uncancelable,
@@ -31,18 +35,49 @@ use super::{
 #[serde(deny_unknown_fields)]
 pub(super) struct EmptyQuery {}
 
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct MessageQuery {
+    /// Of each credit transfer. By default it follows from `LclInstrm`, `SttlmPrty` and `RjctTm`.
+    #[param(inline)]
+    mode: Option<SettlementMode>,
+    /// Of a queued one. By default it follows from `SttlmPrty`.
+    #[param(inline)]
+    priority: Option<Priority>,
+    /// The time after which a reserved or queued one is rejected.
+    timeout_ms: Option<u32>,
+    /// Whether to wait for its final status. The default is true if it is reserved, and false if queued.
+    wait: Option<bool>,
+    /// Whether all transactions settle together or not at all.
+    #[serde(default)]
+    linked: bool,
+}
+
+/// What a route does with a message.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Submit { terms: Terms, is_linked: bool },
+    Resolve,
+}
+
+/// A message's text, and the legs of its link if it has other debtors.
+type MessageBody = (Bytes, Option<Vec<LegRequest>>);
+
 /// An ISO 20022 message.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an object with xml")]
 struct MessageRequest {
     /// The message's text, with its envelope if it has one.
     xml: String,
+    /// Links the transactions with other debtors' payments: all legs, as for `POST /v1/links`.
+    legs: Option<Vec<LegRequest>>,
 }
 
 /// The answer to a message: its pacs.002, and that report's statuses as fields.
 #[derive(Serialize, ToSchema)]
 pub(super) struct MessageResult {
-    /// `ACSC`, `ACTC`, `PART`, `PDNG` or `RJCT`. Absent if some are pending and the others rejected.
+    /// `ACSC`, `ACSP`, `ACTC`, `PART`, `PDNG` or `RJCT`. Absent if some are pending and the others rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(example = "ACSC")]
     group_status: Option<&'static str>,
@@ -52,7 +87,7 @@ pub(super) struct MessageResult {
     rejection: Option<RejectionView>,
     /// One result for each transaction, in the message's order.
     transactions: Vec<TransactionResult>,
-    /// The pacs.002.
+    /// The pacs.002, or for a camt.050 the camt.025.
     xml: String,
 }
 
@@ -62,7 +97,7 @@ struct TransactionResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<uuid::Uuid>)]
     id: Option<TransferId>,
-    /// `ACSC`, `RJCT`, `ACTC` for a delivered notice, or `PDNG`: send the same message again.
+    /// `ACSC`, `RJCT`, `ACSP` while it is reserved or queued, `ACTC` for a delivered notice, or `PDNG`: send the same message again.
     #[schema(example = "ACSC")]
     status: &'static str,
     /// Whether an earlier request settled the transaction, so that this one moved no money.
@@ -84,18 +119,18 @@ struct TransactionResult {
 struct RejectionView {
     /// The ISO 20022 reason code.
     #[schema(example = "AM04")]
-    reason: &'static str,
+    reason: String,
     detail: String,
 }
 
-/// Submit a pacs.008, pacs.009, pacs.004, pacs.028, camt.056 or camt.029 and wait for its pacs.002
+/// Submit a payment, an answer, a camt.050 or any message to another bank, and wait for its status
 ///
 /// A generated client should use `POST /v1/messages`, because some generators cannot send XML.
 #[utoipa::path(
-    post, path = "/v1/iso20022", tag = "submit",
+    post, path = "/v1/iso20022", tag = "submit", params(MessageQuery),
     request_body(content = String, content_type = "application/xml"),
     responses(
-        (status = 200, description = "A pacs.002: ACSC, RJCT, PDNG, or ACTC for a delivered notice",
+        (status = 200, description = "A pacs.002 (camt.025 for a camt.050): ACSC, RJCT, ACSP, PDNG, or ACTC for a delivered notice",
             body = inline(Binary), content_type = "application/xml"),
         (status = 400, description = "A pacs.002 that rejects the whole message",
             body = inline(Binary), content_type = "application/xml"),
@@ -103,11 +138,13 @@ struct RejectionView {
 )]
 pub(super) async fn submit_message(
     State(service): State<Arc<Service>>,
-    Query(_): Query<EmptyQuery>,
+    Query(query): Query<MessageQuery>,
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    settle_message(service, record, request, Ok, |_| {}).await.map(build_xml_response)
+    settle_message(service, record, request, |body| Ok((body, None)), query.to_purpose()?)
+        .await
+        .map(build_xml_response)
 }
 
 /// Get the final outcomes of a pacs.008, pacs.009 or pacs.004, without paying
@@ -129,7 +166,8 @@ pub(super) async fn resolve_message(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let report = settle_message(service, record, request, Ok, PreparedMessage::expire_transactions);
+    let report =
+        settle_message(service, record, request, |body| Ok((body, None)), Purpose::Resolve);
     report.await.map(build_xml_response)
 }
 
@@ -137,16 +175,16 @@ pub(super) async fn resolve_message(
 ///
 /// The JSON form of `POST /v1/iso20022`, with the same ids and outcomes.
 #[utoipa::path(
-    post, path = "/v1/messages", tag = "submit", request_body = MessageRequest,
+    post, path = "/v1/messages", tag = "submit", params(MessageQuery), request_body = MessageRequest,
     responses((status = 200, description = "Check each status", body = MessageResult))
 )]
 pub(super) async fn submit_json_message(
     State(service): State<Arc<Service>>,
-    Query(_): Query<EmptyQuery>,
+    Query(query): Query<MessageQuery>,
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Json<MessageResult>, ApiError> {
-    let report = settle_message(service, record, request, extract_xml, |_| {});
+    let report = settle_message(service, record, request, extract_xml, query.to_purpose()?);
     Ok(Json(MessageResult::from(&report.await?)))
 }
 
@@ -163,13 +201,12 @@ pub(super) async fn resolve_json_message(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Json<MessageResult>, ApiError> {
-    let report =
-        settle_message(service, record, request, extract_xml, PreparedMessage::expire_transactions);
+    let report = settle_message(service, record, request, extract_xml, Purpose::Resolve);
     Ok(Json(MessageResult::from(&report.await?)))
 }
 
-fn extract_xml(body: Bytes) -> Result<Bytes, String> {
-    parse_json::<MessageRequest>(&body).map(|request| request.xml.into())
+fn extract_xml(body: Bytes) -> Result<MessageBody, String> {
+    parse_json::<MessageRequest>(&body).map(|request| (request.xml.into(), request.legs))
 }
 
 fn build_xml_response(report: StatusReport) -> Response {
@@ -181,22 +218,37 @@ async fn settle_message(
     service: Arc<Service>,
     record: Arc<RequestRecord>,
     request: Request,
-    extract_message: fn(Bytes) -> Result<Bytes, String>,
-    adjust_message: fn(&mut PreparedMessage),
+    extract_message: fn(Bytes) -> Result<MessageBody, String>,
+    purpose: Purpose,
 ) -> Result<StatusReport, ApiError> {
     let (body, permit) = service.admission.read_body(request).await?;
-    let body = extract_message(body).map_err(ApiError::from_invalid_request)?;
+    let (body, legs) = extract_message(body).map_err(ApiError::from_invalid_request)?;
+    let link_legs = match (legs, purpose) {
+        (Some(legs), _) => Some(Box::pin(resolve_legs(&service, &legs)).await?),
+        (None, Purpose::Submit { is_linked: true, .. }) => Some(Vec::new()),
+        (None, _) => None,
+    };
     let (member, bytes) = (service.client.get_member(), body.clone());
     let prepare = move |configuration: &Configuration| {
         let mut message = PreparedMessage::new(configuration, member, &bytes);
-        adjust_message(&mut message);
+        match (purpose, &link_legs) {
+            (Purpose::Resolve, _) => message.expire_transactions(),
+            (_, Some(legs)) => message.link_transactions(legs.clone()),
+            (_, None) => {}
+        }
         message
     };
     let configuration = service.get_configuration();
     let message = prepare(&configuration);
-    let permits = service.admission.reserve_transfers(message.iter_payloads(), permit)?;
+    let permits = (
+        service.admission.reserve_transfers(message.iter_payloads(), permit)?,
+        service.admission.reserve_answers(message.count_answers())?,
+    );
     let settlement = async move {
-        let submission = service.settler.begin_submission();
+        let submission = match purpose {
+            Purpose::Submit { terms, .. } => service.settler.begin_submission().with_terms(terms),
+            Purpose::Resolve => service.settler.begin_submission(),
+        };
         let message = submission.confirm_message((configuration, message), &body, prepare).await;
         let report = submission.settle_message(&message).await;
         let submitted = report.statuses.iter().flatten().filter(|item| item.inquiry.is_none());
@@ -212,6 +264,26 @@ async fn settle_message(
     Ok(run_uncancelable(permits, settlement).await)
 }
 
+async fn resolve_legs(service: &Service, legs: &[LegRequest]) -> Result<Vec<LinkLeg>, ApiError> {
+    let parse = |configuration: &Configuration| {
+        let legs = parse_legs(configuration, service.client.get_member(), legs);
+        let legs = legs.map_err(|error| ApiError::from_invalid_request(error.message))?;
+        Ok(legs.into_iter().map(|(leg, _)| leg).collect())
+    };
+    service.check_configuration(parse).await
+}
+
+impl MessageQuery {
+    fn to_purpose(&self) -> Result<Purpose, ApiError> {
+        let Self { mode, priority, timeout_ms, wait, linked: is_linked } = *self;
+        if is_linked && (mode.is_some() || priority.is_some()) {
+            return Err(ApiError::from_invalid_request("a link has no mode and no priority"));
+        }
+        let terms = Terms { mode, priority, timeout_ms, wait }.check_options(true);
+        Ok(Purpose::Submit { terms: terms.map_err(ApiError::from_invalid_request)?, is_linked })
+    }
+}
+
 impl From<&StatusReport> for MessageResult {
     fn from(report: &StatusReport) -> Self {
         Self {
@@ -225,18 +297,15 @@ impl From<&StatusReport> for MessageResult {
 
 impl From<&TransactionStatus> for TransactionResult {
     fn from(transaction: &TransactionStatus) -> Self {
-        let (location, rejection) = match &transaction.status {
-            Status::Settled { location, .. } | Status::Delivered { location } => {
-                (Some(*location), None)
-            }
-            Status::Rejected(rejection) => (None, Some(rejection.into())),
-            Status::Pending => (None, None),
+        let rejection = match &transaction.status {
+            Status::Rejected(rejection) => Some(rejection.into()),
+            _ => None,
         };
         Self {
             id: transaction.transfer_id,
             status: transaction.status.get_code(),
             already_settled: transaction.is_already_settled(),
-            ledger_reference: location.map(format_ledger_reference),
+            ledger_reference: transaction.status.get_location().map(format_ledger_reference),
             rejection,
             original: transaction.original.as_ref().map(Original::format_code),
         }
@@ -245,6 +314,6 @@ impl From<&TransactionStatus> for TransactionResult {
 
 impl From<&Rejection> for RejectionView {
     fn from(rejection: &Rejection) -> Self {
-        Self { reason: rejection.reason.get_code(), detail: rejection.detail.clone() }
+        Self { reason: rejection.reason.get_code().into(), detail: rejection.detail.clone() }
     }
 }

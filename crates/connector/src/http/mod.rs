@@ -5,14 +5,18 @@
 //! verified against a certificate. A submission is admitted whole or refused whole, so a 400, 413
 //! or 429 means that this request sent nothing.
 
+mod account;
 mod admission;
 mod caller;
 mod error;
 mod extract;
+mod funding;
 mod health;
+mod link_request;
 mod messages;
 mod metrics;
 mod middleware;
+mod open_payments;
 mod openapi;
 mod policy;
 mod poll_retries;
@@ -36,6 +40,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use admission::DEFAULT_MAX_PENDING_TRANSFERS;
 use axum::{Router, http::StatusCode, middleware::from_fn_with_state};
+pub use link_request::{parse_link, parse_link_legs};
 pub use openapi::build_openapi_document;
 use pelham_client::Client;
 use pelham_payments::{MAX_CONFIGURATION_AGE, Settler};

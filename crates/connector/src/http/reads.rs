@@ -332,7 +332,7 @@ pub(super) async fn get_network(
     }))
 }
 
-async fn resolve_member(
+pub(super) async fn resolve_member(
     service: &Service,
     name: Option<&MemberName>,
     role: &str,

@@ -10,7 +10,7 @@ use axum::{
     extract::{MatchedPath, Request},
     http::{Method, StatusCode},
 };
-use pelham_iso20022::pacs002::Status;
+use pelham_iso20022::{Reason, Rejection, pacs002::Status};
 use pelham_payments::{OutcomeCounts, settlement::shorten_message};
 
 use super::metrics::Metrics;
@@ -69,11 +69,17 @@ impl RequestRecord {
         let mut counts = OutcomeCounts::default();
         for (status, is_already_settled) in statuses {
             counts.add_status(&status, is_already_settled);
-            let labels = match status {
+            let labels = match &status {
                 Status::Settled { .. } if is_already_settled => ["already_settled", ""],
                 Status::Settled { .. } => ["settled", ""],
                 Status::Delivered { .. } => ["delivered", ""],
+                Status::Open { is_queued: true, .. } => ["queued", ""],
+                Status::Open { .. } => ["reserved", ""],
                 Status::Pending => ["unknown", ""],
+                // Another bank must not be able to create series.
+                Status::Rejected(Rejection { reason: Reason::ByCreditor(_), .. }) => {
+                    ["rejected", "by_creditor"]
+                }
                 Status::Rejected(rejection) => ["rejected", rejection.reason.get_code()],
             };
             self.metrics.transfers.with_label_values(&labels).inc();

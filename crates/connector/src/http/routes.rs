@@ -11,7 +11,8 @@ use utoipa_axum::{
 
 use self::scoped::ScopedRoutes;
 use super::{
-    Service, health, messages, metrics, openapi, reads, scope::Scope, statement, stream, submit,
+    Service, account, funding, health, messages, metrics, open_payments, openapi, reads,
+    scope::Scope, statement, stream, submit,
 };
 
 /// Who may call a route.
@@ -42,6 +43,14 @@ pub(super) fn list_routes() -> ScopedRoutes {
         .add_route(Scope::Submit, routes!(messages::resolve_message))
         .add_route(Scope::Submit, routes!(messages::submit_json_message))
         .add_route(Scope::Submit, routes!(messages::resolve_json_message))
+        .add_route(Scope::Submit, routes!(submit::submit_link))
+        .add_route(Scope::Submit, routes!(open_payments::submit_answers))
+        .add_route(Scope::Submit, routes!(open_payments::cancel_transfer))
+        .add_route(Scope::Submit, routes!(funding::submit_funding_request))
+        .add_route(Scope::Submit, routes!(funding::approve_proposal))
+        .add_route(Scope::Control, routes!(account::set_control))
+        .add_route(Scope::Read, routes!(account::get_account))
+        .add_route(Scope::Read, routes!(account::get_directory))
         .add_route(Scope::Read, routes!(stream::list_transfers))
         .add_route(Scope::Read, routes!(stream::stream_transfers))
         .add_route(Scope::Read, routes!(reads::get_transfer))

@@ -13,8 +13,10 @@ use super::{admission::discard_body, error::ApiError};
 /// A class of routes. No scope implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
-    /// Routes that write to the ledger.
+    /// Routes that make, answer or cancel payments.
     Submit,
+    /// The route that tightens the account's limits, freezes it or signs it off.
+    Control,
     /// Routes that return payments, payloads, statements, balances or members.
     Read,
     /// Routes for monitoring, which name no payment.
@@ -31,12 +33,13 @@ pub struct Scopes(u8);
 pub struct UnknownScope(String);
 
 impl Scope {
-    const ALL: &[Self] = &[Self::Submit, Self::Read, Self::Metrics];
+    const ALL: &[Self] = &[Self::Submit, Self::Control, Self::Read, Self::Metrics];
 
     /// Returns the name in options, errors and the OpenAPI document.
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Submit => "submit",
+            Self::Control => "control",
             Self::Read => "read",
             Self::Metrics => "metrics",
         }

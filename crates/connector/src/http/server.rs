@@ -28,7 +28,6 @@ use hyper_util::{
 use pelham_client::Client;
 use pelham_config::ConfigError;
 use pelham_payments::Settler;
-use pelham_types::OPERATOR;
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader},
@@ -96,10 +95,6 @@ pub struct ServerOptions {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum ServerError {
-    #[error(
-        "the client is the operator's, whose transfers create money; use a member's client.toml"
-    )]
-    OperatorClient,
     #[error("{0} is not a loopback address, so it needs --tls-certificate and --tls-key")]
     TlsRequired(SocketAddr),
     #[error("cannot use {path} for TLS: {reason}")]
@@ -130,9 +125,6 @@ pub struct Server {
 impl Server {
     /// Checks `options` and binds the address. Must be called inside a Tokio runtime.
     pub fn bind(client: Client, options: &ServerOptions) -> Result<Self, ServerError> {
-        if client.get_member() == OPERATOR {
-            return Err(ServerError::OperatorClient);
-        }
         let address = options.listen_address;
         if options.tls.is_none() && !address.ip().to_canonical().is_loopback() {
             return Err(ServerError::TlsRequired(address));

@@ -7,8 +7,9 @@ use axum::{
     http::header,
     response::{AppendHeaders, IntoResponse},
 };
-use pelham_payments::statement::{
-    Bound, Format, PageLimit, Statement, StatementError, StatementOptions, StatementRow,
+use pelham_statements::{
+    Bound, Detail, Format, PageCursor, PageLimit, Period, Statement, StatementError,
+    StatementOptions, StatementRow, StatementSummary,
 };
 use serde::Deserialize;
 use tokio::time::Instant;
@@ -31,6 +32,8 @@ pub(super) struct StatementQuery {
     from_time: Option<String>,
     /// The end, exclusive.
     to_time: Option<String>,
+    /// Instead of a range: the date of a closed business day, or `today` for the open one.
+    date: Option<String>,
     /// The default is `json`. It changes the media type of `/v1/statement`, so the OpenAPI document
     /// lists it only for `/v1/statement/file`.
     #[param(ignore)]
@@ -42,19 +45,20 @@ pub(super) struct StatementQuery {
     cursor: Option<String>,
     /// Whether to read the banks' references from the payloads. The default is true.
     references: Option<bool>,
+    /// Whether to list the entries, or only their totals. The default is true.
+    entries: Option<bool>,
 }
 
 /// The opening balances, the entries in ledger order, and the closing balances.
 #[derive(ToSchema)]
 #[allow(dead_code, reason = "it only describes the output of Statement::write_as")]
 struct StatementPage {
-    member: u16,
+    #[serde(flatten)]
+    summary: StatementSummary,
     rows: Vec<StatementRow>,
-    /// Absent on the last page.
-    next_cursor: Option<String>,
 }
 
-/// Get a page of the member's statement as a camt.053, CSV or JSON file
+/// Get a page of the member's statement as a camt.052, camt.053, camt.054, CSV or JSON file
 #[utoipa::path(
     get, path = "/v1/statement/file", tag = "read",
     params(("format" = inline(Format), Query), StatementQuery),
@@ -97,28 +101,40 @@ pub(super) async fn get_statement(
         return Err(ApiError::from_invalid_request(message));
     }
     let deadline = Instant::now() + service.read_timeout;
+    let (period, format) = (query.parse_period(), query.format.unwrap_or(Format::Json));
+    let period = period.map_err(ApiError::from_invalid_request)?;
+    format.check_period(period).map_err(ApiError::from_invalid_request)?;
+    let parse_cursor = |text: &String| {
+        let message = || format!("cursor {text:?} is not a Next-Cursor");
+        PageCursor::parse(text).ok_or_else(|| ApiError::from_invalid_request(message()))
+    };
+    let (detail, entry_count) = match (query.entries, query.references) {
+        (Some(false), _) => (Detail::Totals, u64::MAX),
+        (_, Some(false)) => (Detail::Entries, entry_count),
+        _ => (Detail::References, entry_count),
+    };
     let options = StatementOptions {
-        range: query.parse_range().map_err(ApiError::from_invalid_request)?,
+        period,
+        cursor: query.cursor.as_ref().map(parse_cursor).transpose()?,
         read: Default::default(),
-        include_references: query.references.unwrap_or(true),
+        detail,
         page_limit: Some(PageLimit { entry_count, deadline }),
     };
     let permit = service.admission.reserve_bulk_read()?;
     let statement = Statement::fetch(&service.client, options, |_, _| {}).await?;
     let mut body = Vec::new();
-    let format = query.format.unwrap_or(Format::Json);
     statement.write_as(format, &mut body).map_err(|error| ApiError::from_failure(&error))?;
     let content_type = match format {
         Format::Csv => "text/csv; charset=utf-8",
-        Format::Camt053 => "application/xml",
+        Format::Camt052 | Format::Camt053 | Format::Camt054 => "application/xml",
         Format::Json => "application/json",
     };
-    let next_cursor = statement.get_next_cursor().map(|cursor| ("next-cursor", cursor));
+    let next_cursor = statement.get_next_cursor().map(|cursor| ("next-cursor", cursor.to_string()));
     Ok((permit, [(header::CONTENT_TYPE, content_type)], AppendHeaders(next_cursor), body))
 }
 
 impl StatementQuery {
-    fn parse_range(&self) -> Result<(Option<Bound>, Option<Bound>), String> {
+    fn parse_period(&self) -> Result<Period, String> {
         let parse_bound = |name, height: Option<u64>, time: &Option<String>| match (height, time) {
             (Some(_), Some(_)) => Err(format!("{name}_height and {name}_time exclude each other")),
             (_, Some(text)) => Bound::parse_time(text)
@@ -128,10 +144,13 @@ impl StatementQuery {
         };
         let start = parse_bound("from", self.from_height, &self.from_time)?;
         let end = parse_bound("to", self.to_height, &self.to_time)?;
-        let Some(text) = &self.cursor else { return Ok((start, end)) };
-        let (first, last) = Bound::parse_cursor(text)
-            .ok_or_else(|| format!("cursor {text:?} is not a Next-Cursor"))?;
-        Ok((Some(first), end.or(Some(last))))
+        match &self.date {
+            None => Ok(Period::Range(start, end)),
+            Some(_) if start.or(end).is_some() => Err("date and a range exclude each other".into()),
+            Some(text) => {
+                text.parse().map(Period::Day).map_err(|fix| format!("date {text:?}: {fix}"))
+            }
+        }
     }
 }
 

@@ -10,10 +10,14 @@ use axum::{Json, body::Body, extract::State, http::HeaderMap, response::IntoResp
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures_util::{StreamExt, future::ready, stream};
 use parking_lot::Mutex;
-use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent, TransferStream};
+use pelham_client::{
+    PaymentStream, ReadError, ReadOptions, StreamOptions, StreamedTransfer, TransferContent,
+};
 use pelham_iso20022::{BankReferences, format_ledger_reference};
-use pelham_payments::{extract_references, settlement::is_delivered};
-use pelham_types::{Configuration, Entry, Partition, client_protocol::Cursor};
+use pelham_payments::{documents::Documents, extract_references, settlement::is_delivered};
+use pelham_types::{
+    AccountId, Configuration, Entry, Kind, Partition, Role, client_protocol::Cursor,
+};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 use tokio::time::Instant;
@@ -35,6 +39,8 @@ const FORMATTING_TASK_COUNT: usize = 6;
 const MAX_WINDOW_BYTES: usize = 24 << 20;
 /// The size of a transfer in a page, without its payload.
 const ITEM_BYTES: usize = 512;
+/// The size of a transfer's pacs.002 and camt.054.
+const DOCUMENT_BYTES: usize = 4096;
 const MAX_IDLE_READERS: usize = 8;
 const IDLE_READER_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -68,6 +74,16 @@ pub(super) struct StreamQuery {
     #[serde(default, deserialize_with = "parse_partition")]
     #[param(value_type = Option<String>)]
     partition: Partition,
+    /// Whether to include `reserved` and `queued` transfers, which are not paid yet, and each final
+    /// outcome of those. A payload then comes only with the first of the two items.
+    #[serde(default)]
+    open: bool,
+    /// Whether to include low-balance alerts, the totals of business days, controls and answers.
+    #[serde(default)]
+    events: bool,
+    /// Whether each payment includes its pacs.002, and a settled one its camt.054.
+    #[serde(default)]
+    documents: bool,
     /// How long to wait for a transfer before returning only a cursor. The default is 5000.
     #[param(maximum = 60_000)]
     wait_ms: Option<u64>,
@@ -94,6 +110,8 @@ struct StreamItem {
     /// key file decrypts it.
     #[serde(skip_serializing_if = "Option::is_none")]
     payload_error: Option<&'static str>,
+    #[serde(flatten)]
+    documents: Documents,
     /// Resumes after this transfer.
     next_cursor: String,
 }
@@ -101,7 +119,7 @@ struct StreamItem {
 struct PageReader {
     service: Arc<Service>,
     query: StreamQuery,
-    stream: TransferStream,
+    stream: PaymentStream,
     /// Read from `stream`, but not yet returned.
     transfers: VecDeque<StreamedTransfer>,
     cursor_status: CursorStatus,
@@ -157,7 +175,9 @@ async fn read_page(service: Arc<Service>, query: StreamQuery) -> Result<Page, Ap
     };
     let (configuration, transfers) =
         (service.get_configuration(), reader.read_transfers(MAX_PAGE_BYTES).await?);
-    let items = transfers.into_iter().map(|x| StreamItem::new(&configuration, &reader.query, x));
+    let items = transfers
+        .into_iter()
+        .map(|x| StreamItem::new((&configuration, service.client.get_member()), &reader.query, x));
     let page = Page { transfers: items.collect(), next_cursor: reader.format_cursor() };
     // A short poll must see the newest block, and not one that was read ahead.
     if reader.query.wait_ms.is_none_or(|wait_ms| wait_ms >= MIN_LONG_WAIT_MS) {
@@ -240,12 +260,34 @@ impl StreamQuery {
     }
 
     fn needs_payloads(&self) -> bool {
-        self.payloads || self.references != Some(false)
+        self.payloads || self.documents || self.references != Some(false)
+    }
+
+    /// Returns whether the stream of `member` returns `entry`.
+    fn selects_entry(&self, member: AccountId, entry: &Entry) -> bool {
+        let is_requested = match (entry.get_role(), entry.instruction.kind) {
+            (Role::Answer | Role::Control | Role::Report, _) => return self.events,
+            _ if !entry.outcome.is_final() => self.open,
+            (_, Kind::Completion { .. }) if self.open => true,
+            _ => self.rejected || entry.get_postings().next().is_some() || is_delivered(entry),
+        };
+        is_requested && self.has_direction(member, entry)
+    }
+
+    fn has_direction(&self, member: AccountId, entry: &Entry) -> bool {
+        match self.direction {
+            Direction::Both => true,
+            Direction::Incoming => entry.instruction.creditor == member,
+            Direction::Outgoing => entry.debtor == member,
+        }
     }
 
     fn estimate_item_bytes(&self, transfer: &StreamedTransfer) -> usize {
-        let payload_bytes = transfer.entry.get_entry().instruction.payload_length as usize;
-        ITEM_BYTES + if self.needs_payloads() { payload_bytes } else { 0 }
+        let payload_bytes =
+            transfer.entry.get_first_entry().get_entry().instruction.payload_length as usize;
+        ITEM_BYTES
+            + if self.documents { DOCUMENT_BYTES } else { 0 }
+            + if self.needs_payloads() { payload_bytes } else { 0 }
     }
 
     /// Parses `HEIGHT` or `HEIGHT-POSITION`.
@@ -280,21 +322,23 @@ impl PageReader {
             .client
             .stream_transfers(StreamOptions {
                 from,
-                include_outgoing: query.direction != Direction::Incoming,
+                include_outgoing: query.direction != Direction::Incoming || query.events,
                 include_payloads: query.needs_payloads(),
                 ..StreamOptions::default()
             })
             .with_partition(query.partition);
-        let StreamQuery { rejected, direction, .. } = query;
-        let member = service.client.get_member();
+        let (filter, member) = (query.clone(), service.client.get_member());
+        // A completion takes its content from its first entry, and an unreadable reservation is rejected.
         stream.set_filter(move |entry: &Entry| {
-            (rejected || entry.get_postings().next().is_some() || is_delivered(entry))
-                && (direction != Direction::Outgoing || entry.debtor == member)
+            filter.selects_entry(member, entry)
+                || (!entry.outcome.is_final() && filter.has_direction(member, entry))
         });
-        if direction == Direction::Outgoing {
+        if query.direction == Direction::Outgoing {
             stream.disable_pushes();
         }
         stream.set_max_window_bytes(MAX_WINDOW_BYTES);
+        let read = query.needs_payloads().then(ReadOptions::default);
+        let stream = PaymentStream::new(service.client.clone(), stream, read);
         Self {
             service,
             query,
@@ -322,7 +366,10 @@ impl PageReader {
         let wait_ms = self.query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS);
         let deadline = Instant::now() + Duration::from_millis(wait_ms);
         while self.transfers.is_empty() {
-            self.transfers = self.stream.next_page().await?.into();
+            let mut page = self.stream.next_page().await?;
+            self.service.settler.handle_streamed_transfers(&page);
+            page.retain(|transfer| self.query.open || transfer.entry.get_outcome().is_final());
+            self.transfers = page.into();
             if Instant::now() >= deadline || self.service.shutdown.is_cancelled() {
                 break;
             }
@@ -356,12 +403,13 @@ impl PageReader {
             }
         };
         let (configuration, query) = (self.service.get_configuration(), self.query.clone());
+        let member = self.service.client.get_member();
         move || {
             output.reserve(
                 transfers.iter().map(|x| query.estimate_item_bytes(x)).sum::<usize>() * 3 / 2,
             );
             for transfer in transfers {
-                let item = StreamItem::new(&configuration, &query, transfer);
+                let item = StreamItem::new((&configuration, member), &query, transfer);
                 write!(output, "id: {}\ndata: ", item.next_cursor)
                     .expect("writing to a Vec cannot fail");
                 serde_json::to_writer(&mut output, &item).expect("an item has only string keys");
@@ -385,13 +433,22 @@ impl PageReader {
 }
 
 impl StreamItem {
-    fn new(configuration: &Configuration, query: &StreamQuery, transfer: StreamedTransfer) -> Self {
+    fn new(
+        (configuration, member): (&Configuration, AccountId),
+        query: &StreamQuery,
+        transfer: StreamedTransfer,
+    ) -> Self {
         let StreamedTransfer { ref entry, payload, reference } = transfer;
         let content = payload.map(|payload| TransferContent { payload, reference });
         let references = (content.as_ref().filter(|_| query.references != Some(false)))
             .map(|content| extract_references(entry, content));
-        let payload =
-            content.filter(|_| query.payloads).map(|content| content.payload.into_result());
+        let documents = (content.as_ref().filter(|_| query.documents))
+            .map(|content| Documents::new((configuration, member), entry, content));
+        let is_repeated =
+            query.open && matches!(entry.get_entry().instruction.kind, Kind::Completion { .. });
+        let payload = content
+            .filter(|_| query.payloads && !is_repeated)
+            .map(|content| content.payload.into_result());
         let (payload_base64, payload_error) = match payload {
             Some(Ok(bytes)) => (Some(BASE64_STANDARD.encode(bytes)), None),
             Some(Err(error)) => (None, Some(error.code)),
@@ -402,6 +459,7 @@ impl StreamItem {
             references: references.unwrap_or_default(),
             payload_base64,
             payload_error,
+            documents: documents.unwrap_or_default(),
             next_cursor: format_ledger_reference(entry.get_cursor().get_next()),
         }
     }

@@ -17,6 +17,7 @@ use super::{
     Service,
     error::ApiError,
     extract::{Path, Query, parse_path_id},
+    link_request::{LinkRequest, parse_link},
     reads::add_opening,
     request_log::RequestRecord,
     transfer_request::{BatchRequest, RequestError, TransferRequest, parse_batch, parse_transfer},
@@ -24,14 +25,14 @@ use super::{
     views::ResultView,
 };
 use pelham_payments::{
-    resolve_id,
+    Terms, resolve_id,
     settlement::{get_status, is_already_settled},
 };
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct BatchResponse {
     /// One result for each transfer, in the request's order.
-    results: Vec<ResultView>,
+    pub results: Vec<ResultView>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -41,6 +42,9 @@ pub(super) struct SubmitQuery {
     /// Whether each result includes its receipt.
     #[serde(default)]
     receipt: bool,
+    /// Whether to wait for a reserved or queued transfer's final outcome. The default is true for a
+    /// reserved one, and false for a queued one.
+    wait: Option<bool>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -61,6 +65,7 @@ pub(super) struct ResolveQuery {
     request_body = TransferRequest,
     responses(
         (status = 200, description = "Settled, now or earlier", body = ResultView),
+        (status = 202, description = "Reserved or queued: not paid, and not final", body = ResultView),
         (status = 400, description = "Invalid; this request sent nothing", body = ApiError),
         (status = 409, description = "The id belongs to another transfer", body = ResultView),
         (status = 422, description = "Rejected by the ledger, for good", body = ResultView),
@@ -76,19 +81,24 @@ pub(super) async fn submit_transfer(
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
     let parse_body: BodyParser =
         |configuration, debtor, body| Ok(vec![parse_transfer(configuration, debtor, body)?]);
-    let results = settle_request(&service, record, request, parse_body).await?;
+    let results = settle_request(&service, record, request, parse_body, query.wait).await?;
     let (id, result) = (results[0].0, &results[0].1);
-    let status = match result {
+    let view =
+        ResultView::new(&service.client, id, result, is_already_settled(result), query.receipt);
+    Ok((select_status_code(result), Json(view)))
+}
+
+pub(super) fn select_status_code(result: &TransferResult) -> StatusCode {
+    match result {
         TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
             StatusCode::OK
         }
         TransferResult::Certified(_) => StatusCode::UNPROCESSABLE_ENTITY,
+        TransferResult::Open(_) => StatusCode::ACCEPTED,
         TransferResult::Conflict(_) => StatusCode::CONFLICT,
         TransferResult::NoCreditorKey => StatusCode::LOCKED,
         TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
-    };
-    let is_repeat = is_already_settled(result);
-    Ok((status, Json(ResultView::new(&service.client, id, result, is_repeat, query.receipt))))
+    }
 }
 
 /// Submit many transfers and wait for all of their outcomes
@@ -105,7 +115,34 @@ pub(super) async fn submit_batch(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Json<BatchResponse>, ApiError> {
-    let results = settle_request(&service, record, request, parse_batch).await?;
+    settle_list(service, query, record, request, parse_batch).await
+}
+
+/// Submit the member's legs of a link, which settle together with all others or not at all
+#[utoipa::path(
+    post, path = "/v1/links", tag = "submit", params(SubmitQuery), request_body = LinkRequest,
+    responses(
+        (status = 200, description = "One result for each of the member's legs", body = BatchResponse),
+        (status = 400, description = "A leg is invalid; this request sent nothing", body = ApiError),
+    )
+)]
+pub(super) async fn submit_link(
+    State(service): State<Arc<Service>>,
+    Query(query): Query<SubmitQuery>,
+    Extension(record): Extension<Arc<RequestRecord>>,
+    request: Request,
+) -> Result<Json<BatchResponse>, ApiError> {
+    settle_list(service, query, record, request, parse_link).await
+}
+
+async fn settle_list(
+    service: Arc<Service>,
+    query: SubmitQuery,
+    record: Arc<RequestRecord>,
+    request: Request,
+    parse_body: BodyParser,
+) -> Result<Json<BatchResponse>, ApiError> {
+    let results = settle_request(&service, record, request, parse_body, query.wait).await?;
     let results = results.iter().map(|&(id, ref result)| {
         let is_repeat = is_already_settled(result);
         ResultView::new(&service.client, id, result, is_repeat, query.receipt)
@@ -115,12 +152,13 @@ pub(super) async fn submit_batch(
 
 /// Get the final outcome of one of the member's ids, without paying
 ///
-/// An id without an outcome is certified as `expired`, so that no transfer can settle under it.
+/// An id without an outcome is certified as `expired`, so that no transfer can settle under it. A queued transfer is cancelled.
 #[utoipa::path(
     post, path = "/v1/transfers/{id}/resolve", tag = "submit",
     params(("id" = String, Path, description = "A UUID or reference"), ResolveQuery),
     responses(
         (status = 200, description = "The final outcome, settled or not", body = ResultView),
+        (status = 202, description = "Still reserved; send it again", body = ResultView),
         (status = 409, description = "An `Error` if the id may be a message's other reference, or the `SubmissionResult` `conflict` if it is a key or a duplicate", body = Object),
         (status = 429, description = "Overloaded; this request sent nothing", body = ApiError),
         (status = 504, description = "Outcome unknown; send it again", body = ResultView),
@@ -142,6 +180,7 @@ pub(super) async fn resolve_transfer(
     }
     let status = match result {
         TransferResult::Certified(_) => StatusCode::OK,
+        TransferResult::Open(_) => StatusCode::ACCEPTED,
         TransferResult::Conflict(_) => StatusCode::CONFLICT,
         TransferResult::NoCreditorKey | TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
     };
@@ -158,6 +197,7 @@ async fn settle_request(
     record: Arc<RequestRecord>,
     request: Request,
     parse_body: BodyParser,
+    wait: Option<bool>,
 ) -> Result<Vec<(TransferId, TransferResult)>, ApiError> {
     let (body, permit) = service.admission.read_body(request).await?;
     let (service, member) = (Arc::clone(service), service.client.get_member());
@@ -176,15 +216,24 @@ async fn settle_request(
         return Ok(Vec::new());
     }
     let settlement = run_uncancelable(permits, async move {
-        let submission = service.settler.begin_submission();
+        let terms = Terms { wait, ..Terms::default() };
+        let submission = service.settler.begin_submission().with_terms(terms);
         let checked = submission.confirm_check((configuration, checked), check, Result::is_err);
         let results = match checked.await {
             Ok(transfers) => {
                 let ids = Vec::from_iter(transfers.iter().map(|transfer| transfer.id));
                 Vec::from_iter(ids.into_iter().zip(submission.settle_transfers(transfers).await))
             }
-            Err(RequestError { unresolved_ids: Some(ids), .. }) if submission.is_aborted() => {
+            Err(RequestError { unresolved_ids: Some(ids), .. })
+                if submission.is_aborted() && !ids.is_empty() =>
+            {
                 ids.into_iter().map(|id| (id, TransferResult::Unknown)).collect()
+            }
+            Err(error) if submission.is_aborted() => {
+                return Err(ApiError::from_unavailable(format!(
+                    "without a recent configuration: {}",
+                    error.message
+                )));
             }
             Err(error) => return Err(ApiError::from_invalid_request(error.message)),
         };

@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::HashMap};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use pelham_client::Transfer;
 use pelham_iso20022::{Payment, Reason};
-use pelham_payments::settlement::build_transfer;
+use pelham_payments::{Priority, SettlementMode, Terms, settlement::build_transfer};
 use pelham_types::{
     AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId,
     input::{Notation, parse_deadline, parse_transfer_id},
@@ -23,28 +23,43 @@ const MAX_BATCH_TRANSFERS: usize = 10_000;
 pub(super) struct TransferRequest<'a> {
     /// A UUID or any other unique reference. Use the same one for every retry.
     #[schema(example = "INV-2027-001", min_length = 1, max_length = 140)]
-    id: String,
+    pub id: String,
     /// A BIC, a clearing id or a member index.
     #[schema(value_type = String, example = "BKABZZ00")]
-    creditor: MemberName,
+    pub creditor: MemberName,
     /// Major units as a decimal string. A JSON number is refused.
     #[schema(example = "125.50", pattern = r"^[0-9]+(\.[0-9]+)?$")]
-    amount: String,
+    pub amount: String,
     #[schema(example = "EUR")]
-    currency: String,
+    pub currency: String,
     /// Up to 65,536 bytes for the creditor, in standard Base64.
     #[serde(borrow)]
     #[schema(value_type = Option<String>)]
-    payload_base64: Option<BorrowedText<'a>>,
-    /// The ledger time after which the transfer is `expired`. The default is in 10 minutes.
+    pub payload_base64: Option<BorrowedText<'a>>,
+    /// The ledger time after which the transfer is `expired`. An immediate one's default is in 10 minutes.
     #[schema(format = DateTime)]
-    deadline: Option<String>,
+    pub deadline: Option<String>,
+    /// The default is `immediate`.
+    #[schema(nullable = false)]
+    pub mode: Option<SettlementMode>,
+    /// Of a `queued` transfer. The default is `normal`.
+    #[schema(nullable = false)]
+    pub priority: Option<Priority>,
+    /// The time after which a reserved or queued transfer is `expired`. The default is 20,000 for
+    /// `two_phase`, and for `queued` until `deadline`, or else an hour.
+    pub timeout_ms: Option<u32>,
 }
 
 /// Serde copies a `Cow` that is directly inside an `Option`.
 #[derive(Deserialize)]
 #[serde(transparent)]
-struct BorrowedText<'a>(#[serde(borrow)] Cow<'a, str>);
+pub(super) struct BorrowedText<'a>(#[serde(borrow)] Cow<'a, str>);
+
+impl<'a> From<&'a str> for BorrowedText<'a> {
+    fn from(text: &'a str) -> Self {
+        Self(text.into())
+    }
+}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an object with a list of transfers")]
@@ -88,7 +103,7 @@ pub fn parse_batch(
 }
 
 impl TransferRequest<'_> {
-    fn to_transfer(
+    pub fn to_transfer(
         &self,
         configuration: &Configuration,
         debtor: AccountId,
@@ -124,7 +139,11 @@ impl TransferRequest<'_> {
             .map(parse_deadline)
             .transpose()
             .map_err(|error| error.to_string())?;
-        Ok(build_transfer(payment, payload.into(), deadline_ms).with_reference(&self.id))
+        let Self { mode, priority, timeout_ms, .. } = *self;
+        let terms = Terms { mode, priority, timeout_ms, wait: None }.check_options(false)?;
+        Ok(terms.apply_to(
+            build_transfer(payment, payload.into(), deadline_ms).with_reference(&self.id),
+        ))
     }
 }
 

@@ -2,12 +2,12 @@
 
 use pelham_client::{CertifiedEntry, Client, TransferResult};
 use pelham_iso20022::format_time;
-use pelham_types::{Configuration, Digest, Entry, Receipt, TransferId};
+use pelham_types::{Configuration, Digest, Entry, ProposedAction, Receipt, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use pelham_payments::{
-    get_linked_id,
+    EntryDetails, get_linked_id,
     settlement::{explain_result, get_result_name, has_outcome},
 };
 
@@ -20,14 +20,15 @@ pub(super) struct TransferView {
     id: TransferId,
     /// The paying member's index, or 65535 for the operator.
     debtor: u16,
-    /// The paid member's index.
+    /// The paid member's index, or 65535 in a request to the operator.
     creditor: u16,
-    /// Major units. Negative only when the operator defunds the creditor.
+    /// Major units. Negative only when the operator defunds the creditor, or the debtor asks for funding.
     #[schema(example = "125.50")]
     amount: String,
     #[schema(example = "EUR")]
     currency: String,
-    /// `settled`, `delivered` for a camt.056 or camt.029, or a rejection such as `insufficient_funds`.
+    /// `settled`, `delivered` for a notice, `reserved` or `queued` for a payment that is not final, or a
+    /// rejection such as `insufficient_funds`. Only `settled` moves money.
     #[schema(example = "settled")]
     outcome: &'static str,
     /// For a key, its payment's id. For a `duplicate`, the id that another payment had used.
@@ -44,6 +45,8 @@ pub(super) struct TransferView {
     /// The commitment to the encrypted payload, in hexadecimal.
     #[schema(value_type = String)]
     payload_hash: Digest,
+    #[serde(flatten)]
+    details: EntryDetails,
 }
 
 /// The answer to one submitted transfer.
@@ -53,7 +56,7 @@ pub(super) struct ResultView {
     /// The transfer id: the request's id if that is a UUID, and otherwise derived from it.
     #[schema(value_type = uuid::Uuid)]
     id: TransferId,
-    /// `settled`, a rejection such as `insufficient_funds`, `conflict`, or `unknown`.
+    /// `settled`, `reserved`, `queued`, a rejection such as `insufficient_funds`, `conflict`, or `unknown`.
     #[schema(example = "settled")]
     outcome: &'static str,
     /// Whether an earlier request settled the transfer, so that this one moved no money.
@@ -68,11 +71,16 @@ pub(super) struct ResultView {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     receipt: Option<Receipt>,
+    /// With `needs_approval`: the body for `POST /v1/approvals` at another operator's connector.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    proposal: Option<Box<ProposedAction>>,
 }
 
 impl TransferView {
     pub(super) fn new(configuration: &Configuration, certified: &CertifiedEntry) -> Self {
         let entry @ Entry { debtor, instruction, .. } = *certified.get_entry();
+        let first = &certified.get_first_entry().get_entry().instruction;
         let amount = configuration
             .find_display_currency(instruction.currency)
             .format_amount(instruction.amount);
@@ -87,8 +95,9 @@ impl TransferView {
             height: certified.get_cursor().height,
             position: certified.get_cursor().position,
             time: format_time(certified.get_header().time_ms),
-            payload_length: instruction.payload_length,
-            payload_hash: instruction.payload_hash,
+            payload_length: first.payload_length,
+            payload_hash: first.payload_hash,
+            details: EntryDetails::new(configuration, &entry, certified.get_header().time_ms),
         }
     }
 }
@@ -101,11 +110,7 @@ impl ResultView {
         already_settled: bool,
         include_receipt: bool,
     ) -> Self {
-        let entry = match result {
-            TransferResult::Certified(entry) | TransferResult::Conflict(entry) => Some(entry),
-            TransferResult::NoCreditorKey | TransferResult::Unknown => None,
-        }
-        .filter(|entry| has_outcome(entry));
+        let entry = result.get_entry().filter(|entry| has_outcome(entry));
         let cause =
             client.explain_unknown_outcome().filter(|_| matches!(result, TransferResult::Unknown));
         let add_cause = |message| match cause {
@@ -119,6 +124,31 @@ impl ResultView {
             message: explain_result(result, already_settled).map(add_cause),
             transfer: entry.map(|entry| TransferView::new(&client.get_configuration(), entry)),
             receipt: entry.filter(|_| include_receipt).map(CertifiedEntry::to_receipt),
+            proposal: None,
+        }
+    }
+
+    /// Returns a result for which nothing was sent.
+    pub(super) fn without_entry(id: TransferId, outcome: &'static str, message: String) -> Self {
+        let (transfer, receipt, proposal) = (None, None, None);
+        Self {
+            id,
+            outcome,
+            already_settled: false,
+            message: Some(message),
+            transfer,
+            receipt,
+            proposal,
+        }
+    }
+
+    pub(super) fn from_proposal(proposal: ProposedAction) -> Self {
+        let message =
+            "nothing was sent; post the proposal to /v1/approvals at another operator's connector";
+        let id = proposal.to_instruction().id;
+        Self {
+            proposal: Some(proposal.into()),
+            ..Self::without_entry(id, "needs_approval", message.into())
         }
     }
 }

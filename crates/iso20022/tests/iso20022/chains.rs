@@ -73,7 +73,8 @@ fn the_bank_after_the_signing_member_is_paid_in_every_chain() {
             let message = Message::parse(text.as_bytes()).unwrap();
             assert_eq!(message.rejection, None, "{text}");
             let payment = message.transactions[0].resolve_payment(&configuration, AccountId(0));
-            let actual = payment.map(|x| x.creditor.0).map_err(|error| error.reason.get_code());
+            let actual =
+                payment.as_ref().map(|x| x.creditor.0).map_err(|error| error.reason.get_code());
             assert_eq!(actual, compute_expected(&chain), "{text}");
         }
     }

@@ -81,11 +81,7 @@ fn every_form_has_its_header_checked() {
         (SWIFT_HEADER, "<MsgName>", "<Fr/><MsgName>", "FF01"),
     ] {
         for text in list_forms(&header.replace(old, new), get_document(PACS008)) {
-            assert_eq!(
-                find_reason(&text).map(|reason| reason.get_code()),
-                Some(expected),
-                "{text}"
-            );
+            assert_eq!(find_reason(&text).as_ref().map(Reason::get_code), Some(expected), "{text}");
         }
     }
 }

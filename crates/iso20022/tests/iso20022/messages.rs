@@ -22,7 +22,7 @@ pub fn resolve_payments(text: &str) -> Vec<Result<Payment, Rejection>> {
     message
         .transactions
         .iter()
-        .map(|item| item.resolve_payment(&CONFIGURATION, AccountId(0)))
+        .map(|item| item.resolve_payment(&*CONFIGURATION, AccountId(0)))
         .collect()
 }
 
@@ -134,8 +134,8 @@ proptest! {
             for (index, transaction) in message.transactions.iter().enumerate() {
                 let extracted = message.extract_transaction(index).concat();
                 let reparsed = Message::parse(&extracted).unwrap().transactions.remove(0);
-                let expected = transaction.resolve_payment(&CONFIGURATION, AccountId(0));
-                prop_assert_eq!(reparsed.resolve_payment(&CONFIGURATION, AccountId(0)), expected);
+                let expected = transaction.resolve_payment(&*CONFIGURATION, AccountId(0));
+                prop_assert_eq!(reparsed.resolve_payment(&*CONFIGURATION, AccountId(0)), expected);
             }
         }
     }

@@ -4,7 +4,7 @@
 
 use pelham_iso20022::{
     Reason, References, Rejection,
-    camt053::{Booking, Boundary, Scope, write_statement},
+    camt053::{Booking, Boundary, DocumentType, Page, Scope, Totals, write_statement},
     pacs002::{Original, Status, StatusReport, TransactionStatus},
 };
 use pelham_types::{
@@ -33,7 +33,10 @@ fn render_report(codes: &str) -> Vec<u8> {
             "PDNG" => (Status::Pending, None),
             _ => {
                 let reason = Some(Reason::InsufficientFunds);
-                (Status::Rejected(rejection), Some(Original { location: LOCATION, reason }))
+                (
+                    Status::Rejected(rejection),
+                    Some(Original { location: LOCATION, reason, is_open: false }),
+                )
             }
         };
         let (uetr, transaction_id) = (Some(UETR.into()), Some("7".repeat(36)));
@@ -93,6 +96,7 @@ fn render_statement(amount: i64) -> std::io::Result<Vec<u8>> {
     let bookings = [1, 2].map(|debtor| Booking {
         location: Cursor { position: debtor.into(), ..LOCATION },
         time_ms: 1500,
+        business_date: None,
         entry: Entry { debtor: AccountId(debtor), instruction, outcome: Outcome::Settled },
         references: Default::default(),
     });
@@ -100,11 +104,23 @@ fn render_statement(amount: i64) -> std::io::Result<Vec<u8>> {
         height,
         time_ms: 1500,
         header_digest: Digest::ZERO,
-        balances: vec![euros, 0, 0, 0],
+        balances: vec![euros.into(), 0, 0, 0],
     });
     let (mut output, period_ms) = (Vec::new(), (1000, 1999));
-    let scope = Scope { configuration, member: AccountId(0), opening, closing, period_ms };
-    write_statement(&mut output, scope, || bookings.clone().into_iter().map(Ok)).map(|()| output)
+    let mut totals = [Totals::default(); 4];
+    (totals[0].credit_count, totals[0].credit_sum) = (2, 2 * i128::from(amount));
+    let scope = Scope {
+        configuration,
+        member: AccountId(0),
+        opening,
+        closing,
+        period_ms,
+        totals: &totals,
+        page: Page { number: 1, heights: (7, 7) },
+        business_day: None,
+    };
+    let read_bookings = || bookings.clone().into_iter().map(Ok);
+    write_statement(&mut output, DocumentType::Statement, scope, read_bookings).map(|()| output)
 }
 
 #[test]

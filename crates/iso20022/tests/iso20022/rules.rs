@@ -34,7 +34,7 @@ static CONFIGURATION: LazyLock<Configuration> = LazyLock::new(|| {
 fn check_message(text: &str) -> Result<(String, Option<u64>), Rejection> {
     let message = Message::parse(text.as_bytes()).unwrap();
     message.rejection.map_or(Ok(()), Err)?;
-    let payment = message.transactions[0].resolve_payment(&CONFIGURATION, AccountId(0))?;
+    let payment = message.transactions[0].resolve_payment(&*CONFIGURATION, AccountId(0))?;
     let deadline_ms = message.transactions[0].check_conditions(&payment, AccountId(0), NOW_MS)?;
     Ok((format!("{} {} {}", payment.creditor, payment.amount, payment.currency.code), deadline_ms))
 }
@@ -221,7 +221,7 @@ fn a_clearing_id_of_the_debtors_system_names_no_member_in_another_country() {
         let text = edit_text(&text, "<BICFI>BKAAZZ00</BICFI>", &debtor);
         let transaction = &Message::parse(text.as_bytes()).unwrap().transactions[0];
         let payment = transaction.resolve_payment(&configuration, AccountId(0));
-        let actual = payment.map(|it| it.creditor.0).map_err(|it| it.reason.get_code());
+        let actual = payment.as_ref().map(|it| it.creditor.0).map_err(|it| it.reason.get_code());
         assert_eq!(actual, expected, "{creditor_system} {id}");
     }
 }
@@ -362,7 +362,7 @@ fn cls_time_follows_central_european_summer_time() {
         let text = add_elements(&format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt>"), &request);
         let text = edit_text(&text, "2027-01-04T09:15:00Z", created_at);
         let transaction = &Message::parse(text.as_bytes()).unwrap().transactions[0];
-        let payment = transaction.resolve_payment(&CONFIGURATION, AccountId(0)).unwrap();
+        let payment = transaction.resolve_payment(&*CONFIGURATION, AccountId(0)).unwrap();
         let deadline_ms =
             transaction.check_conditions(&payment, AccountId(0), transaction.get_start_ms());
         let expected_ms = expected.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64;

@@ -3,6 +3,8 @@
 //! Each transaction of a credit transfer or a return is one transfer, and is accepted or rejected
 //! by itself. Its creditor receives the message without the other transactions.
 
+mod answer;
+mod liquidity;
 mod notice;
 mod prepare;
 mod returns;
@@ -18,20 +20,24 @@ use std::{
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream};
 use pelham_iso20022::{
-    IdElement, Reason, Rejection, Request,
+    IdElement, Reason, Rejection, Request, Routing,
     pacs002::{Original, Status, StatusReport, TransactionStatus},
     scan_identity,
 };
-use pelham_types::{AccountId, Configuration, TransferId};
+use pelham_types::{AccountId, Configuration, Link, LinkLeg, TransferId};
 
 use self::{
+    answer::PreparedAnswer,
+    liquidity::PreparedLiquidityTransfer,
     notice::PreparedNotice,
     prepare::{prepare_transactions, reject_repeat},
     status_query::PreparedQuery,
     transaction::PreparedTransaction,
 };
 pub(crate) use self::{returns::MAX_RETURN_COUNT, selection::list_elements};
-use crate::{Ledger, OutcomeCounts, PaymentTotals, Unavailable};
+use crate::{
+    Ledger, OutcomeCounts, PaymentTotals, Unavailable, find_business_date, open_payments::LinkTerms,
+};
 
 /// Reads are admitted in FIFO order, so without this limit no return of a large message would finish
 /// before nearly all of its reads.
@@ -44,10 +50,14 @@ pub struct PreparedMessage {
     name: Option<String>,
     /// Why the message is refused as a whole.
     rejection: Option<Rejection>,
+    /// Present if the transactions are linked: the legs of all debtors, or none if it has only these.
+    link_legs: Option<Vec<LinkLeg>>,
     /// At most one of the remaining fields is non-empty.
     transactions: Vec<PreparedTransaction>,
     notice: Option<Box<PreparedNotice>>,
     queries: Vec<PreparedQuery>,
+    answers: Vec<PreparedAnswer>,
+    liquidity_transfer: Option<PreparedLiquidityTransfer>,
 }
 
 impl PreparedMessage {
@@ -68,13 +78,15 @@ impl PreparedMessage {
         signer: AccountId,
         bytes: &Bytes,
     ) -> Result<Self, Rejection> {
+        let now_ms = get_unix_time_ms();
+        let routing = Routing::new(configuration, now_ms);
         Ok(match Request::parse(bytes)? {
             Request::Payment(mut message) => Self {
                 transactions: prepare_transactions(
                     configuration,
                     signer,
                     (&mut message, bytes),
-                    get_unix_time_ms(),
+                    now_ms,
                 )?,
                 id: message.id,
                 name: Some(message.name),
@@ -85,14 +97,29 @@ impl PreparedMessage {
                 id: Some(notice.id.clone()),
                 name: Some(notice.name.clone()),
                 rejection: notice.payments.as_ref().err().cloned(),
-                notice: Some(PreparedNotice::new(configuration, signer, notice, bytes)?.into()),
+                notice: Some(PreparedNotice::new(routing, signer, notice, bytes)?.into()),
                 ..Self::default()
             },
             Request::Status(request) => {
                 let queries = request.queries.into_iter();
-                let queries = queries.map(|query| PreparedQuery::new(configuration, signer, query));
+                let queries = queries.map(|query| PreparedQuery::new(routing, signer, query));
                 Self { queries: queries.collect::<Result<_, _>>()?, ..Self::default() }
             }
+            Request::Answers(answers) => {
+                let answers = answers.into_iter().map(|x| PreparedAnswer::new(routing, signer, x));
+                Self { answers: answers.collect::<Result<_, _>>()?, ..Self::default() }
+            }
+            Request::Liquidity(message) => Self {
+                id: message.message_id.clone(),
+                name: Some(message.name.clone()),
+                liquidity_transfer: Some(PreparedLiquidityTransfer::new(
+                    configuration,
+                    signer,
+                    message,
+                    now_ms,
+                )?),
+                ..Self::default()
+            },
         })
     }
 
@@ -102,15 +129,39 @@ impl PreparedMessage {
         if self.rejection.is_none() {
             self.transactions.iter_mut().for_each(PreparedTransaction::convert_to_resolution);
         }
-        if self.notice.take().is_some() || !std::mem::take(&mut self.queries).is_empty() {
-            let detail = "only a pacs.008, pacs.009 or pacs.004 can be resolved";
-            self.rejection = Some(Rejection::new(Reason::Malformed, detail));
+        if self.transactions.is_empty() && (self.rejection.is_none() || self.notice.is_some()) {
+            self.reject_message("only a pacs.008, pacs.009 or pacs.004 can be resolved");
         }
+    }
+
+    /// Makes all transactions of a credit transfer settle together or not at all, and with the other
+    /// debtors' among `legs`. Those must be empty, or have the transactions too. Any other message is rejected.
+    pub fn link_transactions(&mut self, legs: Vec<LinkLeg>) {
+        self.link_legs = Some(legs);
+        if self.rejection.is_none() && self.get_credit_transfer_type().is_none() {
+            self.reject_message("only the transactions of a pacs.008 or pacs.009 can be linked");
+        }
+    }
+
+    fn reject_message(&mut self, detail: &str) {
+        let (id, name) = (self.id.take(), self.name.take());
+        let rejection = Some(Rejection::new(Reason::Malformed, detail));
+        *self = Self { id, name, rejection, ..Self::default() };
+    }
+
+    /// Returns false if the message is known to have been parsed.
+    pub(crate) fn may_be_unreadable(&self) -> bool {
+        self.answers.is_empty() && self.iter_payloads().next().is_none()
     }
 
     /// Returns the control totals of the transactions that passed the checks.
     pub fn compute_totals(&self) -> PaymentTotals {
         self.iter_valid_transactions().filter_map(|item| item.payment).collect()
+    }
+
+    /// Returns the number of answers in a creditor's pacs.002, for admission control.
+    pub fn count_answers(&self) -> usize {
+        self.answers.len()
     }
 
     /// Iterates over the payloads of the transfers that passed the checks, for admission control.
@@ -122,7 +173,8 @@ impl PreparedMessage {
     /// Returns whether the checks have refused anything, or a later one may. A notice and a status
     /// request are checked only as they are carried out.
     pub(crate) fn may_have_refusal(&self) -> bool {
-        self.transactions.is_empty() || self.transactions.iter().any(|item| item.validity.is_err())
+        (self.transactions.is_empty() && self.answers.is_empty())
+            || self.transactions.iter().any(|item| item.validity.is_err())
     }
 
     /// Returns the ids of the transfers that passed the checks, if `element` is the one that their debtor has
@@ -156,9 +208,27 @@ impl PreparedMessage {
     /// Pays each valid transaction, or delivers the notice, at most once, and waits for the outcomes.
     /// A status request only reads them.
     pub async fn settle_transactions(&self, ledger: &impl Ledger) -> StatusReport {
+        let mut report = self.execute_request(ledger).await;
+        let configuration = ledger.get_configuration();
+        for item in report.statuses.iter_mut().flatten() {
+            if let Status::Settled { time_ms, .. } = item.status {
+                item.business_date = find_business_date(&configuration, time_ms);
+            }
+        }
+        report
+    }
+
+    async fn execute_request(&self, ledger: &impl Ledger) -> StatusReport {
         if let Some(notice) = &self.notice {
-            let statuses = Box::pin(notice.deliver_once(ledger)).await.map(|status| vec![status]);
+            let statuses = Box::pin(notice.deliver_once(ledger)).await;
             return StatusReport { statuses, ..self.build_local_report() };
+        }
+        if let Some(transfer) = &self.liquidity_transfer {
+            return self.build_report(vec![Box::pin(transfer.submit_once(ledger)).await]);
+        }
+        if !self.answers.is_empty() {
+            let pending = self.answers.iter().map(|answer| answer.submit_answer(ledger));
+            return self.build_report(join_all(Vec::from_iter(pending)).await);
         }
         if !self.queries.is_empty() {
             let pending = self.queries.iter().map(|query| query.fetch_status(ledger));
@@ -172,6 +242,12 @@ impl PreparedMessage {
             Some(name) => (ledger.fetch_element(ledger.get_member(), name).await, usize::MAX),
             None => (Ok(None), MAX_CONCURRENT_RETURNS),
         };
+        let link = self.link_legs.as_ref().zip(element.ok());
+        let link = link.map(|(legs, element)| self.build_link(ledger, element, legs));
+        let (link, link_rejection) = match &link {
+            Some(result) => (result.as_ref().ok(), result.as_ref().err()),
+            None => (None, None),
+        };
         let (mut first_indexes, mut repeats) = (HashMap::new(), Vec::new());
         let pending = Vec::from_iter(self.transactions.iter().enumerate().map(|(index, item)| {
             let id = element.ok().and_then(|element| item.derive_id(element));
@@ -184,7 +260,12 @@ impl PreparedMessage {
                     Ok(_) if first_index < index => {
                         item.build_status(id, Status::Rejected(reject_repeat()))
                     }
-                    Ok(element) => item.settle_once(ledger, element).await,
+                    Ok(element) => match link_rejection.filter(|_| id.is_some()) {
+                        Some(rejection) => Box::pin(item.refuse(ledger, id, rejection.clone()))
+                            .await
+                            .unwrap_or_else(|Unavailable| item.build_status(id, Status::Pending)),
+                        None => item.settle_once(ledger, element, link).await,
+                    },
                 }
             }
         }));
@@ -193,11 +274,44 @@ impl PreparedMessage {
         // The settled payment under a repeated id may be the repeat itself, from an earlier message.
         for (index, first_index) in repeats {
             statuses[index].original = match statuses[first_index].status {
-                Status::Settled { location, .. } => Some(Original { location, reason: None }),
+                Status::Settled { location, .. } => {
+                    Some(Original { location, reason: None, is_open: false })
+                }
+                Status::Open { location, .. } => {
+                    Some(Original { location, reason: None, is_open: true })
+                }
                 _ => statuses[first_index].original,
             };
         }
         self.build_report(statuses)
+    }
+
+    /// Fails unless every transaction can be sent.
+    fn build_link(
+        &self,
+        ledger: &impl Ledger,
+        element: Option<IdElement>,
+        stated_legs: &[LinkLeg],
+    ) -> Result<LinkTerms, Rejection> {
+        let build_leg = |item: &PreparedTransaction| {
+            let (id, payment) = (item.derive_id(element)?, item.payment?);
+            let (debtor, creditor) = (ledger.get_member(), payment.creditor);
+            let (currency, amount) = (payment.currency.code, payment.amount);
+            let leg = LinkLeg { debtor, id, creditor, currency, amount };
+            item.validity.is_ok().then_some((leg, item.payload.len()))
+        };
+        let own_legs: Option<Vec<_>> = self.transactions.iter().map(build_leg).collect();
+        let own_legs = own_legs.ok_or("another transaction of the link is rejected".to_owned());
+        let link = own_legs.and_then(|own_legs| {
+            let other_legs = stated_legs.iter().filter(|leg| leg.debtor != ledger.get_member());
+            let legs = Vec::from_iter(own_legs.iter().map(|leg| leg.0).chain(other_legs.copied()));
+            if !stated_legs.is_empty() && Link::new(&legs) != Link::new(stated_legs) {
+                return Err("the member's legs of the link differ from the transactions".into());
+            }
+            let link = LinkTerms::new(legs, ledger.get_terms().timeout_ms)?;
+            own_legs.iter().try_for_each(|leg| link.check_payload_length(leg.1)).map(|()| link)
+        });
+        link.map_err(|detail| Rejection::new(Reason::LinkFailed, detail))
     }
 
     /// A refused message is rejected as a whole only if none of it has, or may have, an outcome.
@@ -225,7 +339,7 @@ pub fn count_statuses(report: &StatusReport) -> OutcomeCounts {
     counts
 }
 
-/// Returns the pacs.002 document, with a new message id and the current time.
+/// Returns the pacs.002 or camt.025 document, with a new message id and the current time.
 pub fn render_report(report: &StatusReport) -> Vec<u8> {
     report.to_xml(&uuid::Uuid::now_v7().simple().to_string(), get_unix_time_ms())
 }

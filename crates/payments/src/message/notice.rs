@@ -1,16 +1,21 @@
-//! Delivers a camt.056 or camt.029 as the payload of a notice.
+//! Delivers a message that moves no money as the payload of a notice. A camt.056 first cancels those of
+//! its payments that are queued.
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use pelham_client::{CertifiedEntry, PayloadResult, Transfer, TransferResult};
 use pelham_iso20022::{
-    Notice, Reason, References, Rejection, Request, derive_custom_id,
+    Notice, Reason, References, Rejection, Request, Routing, derive_custom_id,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{AccountId, AccountStatus, Configuration};
+use pelham_types::{AccountId, AccountStatus, Outcome};
 
-use super::selection::Search;
-use crate::{Ledger, Unavailable, settlement::get_status};
+use super::selection::{Search, Selection};
+use crate::{
+    Ledger, Unavailable,
+    open_payments::cancel_payment,
+    settlement::{build_status, get_status},
+};
 
 /// A notice that has passed the checks that need no network.
 pub(super) struct PreparedNotice {
@@ -21,22 +26,58 @@ pub(super) struct PreparedNotice {
 impl PreparedNotice {
     /// Checks `notice`, which was parsed from `bytes`, as a message from `signer`.
     pub fn new(
-        configuration: &Configuration,
+        routing: Routing,
         signer: AccountId,
         notice: Notice,
         bytes: &Bytes,
     ) -> Result<Self, Rejection> {
-        let receiver = (notice.resolve_receiver(configuration, signer))
+        let receiver = (notice.resolve_receiver(routing, signer))
             .map_err(|rejection| notice.payments.clone().err().unwrap_or(rejection))?;
         // The derivation is a stored format.
-        let id = derive_custom_id("pelham/notice", &(notice.type_name, receiver, &notice.id));
+        let id = derive_custom_id("pelham/notice", &(&notice.type_name, receiver, &notice.id));
         let transfer = Transfer::new_notice(id, receiver, bytes.clone());
         Ok(Self { transfer: transfer.with_content_digest(notice.content_digest), notice })
     }
 
-    /// Commits the notice at most once.
-    pub async fn deliver_once(&self, ledger: &impl Ledger) -> Result<TransactionStatus, Rejection> {
-        let result = self.submit_notice(ledger).await.unwrap_or(Ok(TransferResult::Unknown))?;
+    /// Returns the status of each cancelled payment, and then that of the notice. It is committed at most
+    /// once, and not at all if each of its payments is cancelled.
+    pub async fn deliver_once(
+        &self,
+        ledger: &impl Ledger,
+    ) -> Result<Vec<TransactionStatus>, Rejection> {
+        let Ok(selection) = self.select_payments(ledger).await else {
+            return Ok(vec![self.report_result(TransferResult::Unknown)?]);
+        };
+        let payments = selection.as_deref().unwrap_or_default();
+        let mut statuses = self.cancel_queued_payments(ledger, payments).await;
+        if statuses.is_empty() || statuses.len() < payments.len() {
+            let result = self.submit_notice(ledger, selection.err()).await;
+            statuses.push(self.report_result(result.unwrap_or(Ok(TransferResult::Unknown))?)?);
+        }
+        Ok(statuses)
+    }
+
+    /// Returns the statuses of those `payments` that are cancelled, or may be.
+    async fn cancel_queued_payments(
+        &self,
+        ledger: &impl Ledger,
+        payments: &[CertifiedEntry],
+    ) -> Vec<TransactionStatus> {
+        let originals = self.notice.payments.iter().flatten().filter(|_| self.notice.is_request);
+        let cancellations = originals.zip(payments).map(|(original, entry)| async move {
+            let result = match entry.get_outcome() {
+                Outcome::Queued => cancel_payment(ledger, entry.clone()).await,
+                _ => TransferResult::Certified(entry.clone()),
+            };
+            let is_cancelled =
+                result.get_entry().is_none_or(|x| x.get_outcome() == Outcome::Cancelled);
+            let id = entry.get_entry().instruction.id;
+            is_cancelled.then(|| build_status(original.references.clone(), id, &result))
+        });
+        join_all(Vec::from_iter(cancellations)).await.into_iter().flatten().collect()
+    }
+
+    fn report_result(&self, result: TransferResult) -> Result<TransactionStatus, Rejection> {
         let is_content_unverified =
             matches!(&result, TransferResult::Certified(entry) if entry.is_content_unverified());
         match get_status(&result) {
@@ -52,8 +93,9 @@ impl PreparedNotice {
     async fn submit_notice(
         &self,
         ledger: &impl Ledger,
+        mismatch: Option<Rejection>,
     ) -> Result<Result<TransferResult, Rejection>, Unavailable> {
-        let result = match self.find_mismatch(ledger).await? {
+        let result = match mismatch {
             None => ledger.submit_transfer(self.transfer.clone()).await,
             Some(rejection) => {
                 match ledger.find_entry(ledger.get_member(), self.transfer.id, 0).await? {
@@ -71,21 +113,22 @@ impl PreparedNotice {
     }
 
     /// A notice holds customers' data, which only the other party of each of its payments may get.
-    async fn find_mismatch(&self, ledger: &impl Ledger) -> Result<Option<Rejection>, Unavailable> {
+    async fn select_payments(&self, ledger: &impl Ledger) -> Selection<Vec<CertifiedEntry>> {
         let payments = match &self.notice.payments {
             Ok(payments) => payments,
-            Err(rejection) => return Ok(Some(rejection.clone())),
+            Err(rejection) => return Ok(Err(rejection.clone())),
         };
         let (receiver, configuration) = (self.transfer.creditor, ledger.get_configuration());
         if configuration.get_account(receiver).is_some_and(|x| x.status == AccountStatus::Removed) {
             let detail = format!("member {receiver} is removed, and cannot read a notice");
-            return Ok(Some(Rejection::new(Reason::ClosedAccount, detail)));
+            return Ok(Err(Rejection::new(Reason::ClosedAccount, detail)));
         }
         let debtor = if self.notice.is_request { ledger.get_member() } else { receiver };
         let searches = payments.iter().map(|original| async move {
             Search { original, debtor, counterparty: Some(receiver) }.select_payment(ledger).await
         });
-        Ok(try_join_all(Vec::from_iter(searches)).await?.into_iter().find_map(Result::err))
+        let selections = try_join_all(Vec::from_iter(searches)).await?;
+        Ok(selections.into_iter().map(|selection| selection.map(|(_, entry)| entry)).collect())
     }
 
     /// A legacy entry has no fingerprint, so its payload decides whether it is this notice.

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, mem::take};
 
 use bytes::Bytes;
-use pelham_iso20022::{Message, MessageError, Reason, Rejection, Transaction};
+use pelham_iso20022::{Message, MessageError, Reason, Rejection, Routing, Transaction};
 use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId};
 
 use super::transaction::PreparedTransaction;
@@ -19,7 +19,8 @@ pub(super) fn prepare_transactions(
     (message, bytes): (&mut Message, &Bytes),
     now_ms: u64,
 ) -> Result<Vec<PreparedTransaction>, MessageError> {
-    let payments = message.transactions.iter().map(|x| x.resolve_payment(configuration, signer));
+    let routing = Routing::new(configuration, now_ms);
+    let payments = message.transactions.iter().map(|x| x.resolve_payment(routing, signer));
     let payments = Vec::from_iter(payments);
     let has_one_creditor = payments
         .windows(2)
@@ -37,6 +38,7 @@ pub(super) fn prepare_transactions(
             if may_repeat { reserve_ids(&mut used_ids, &transaction) } else { Ok(()) };
         let validity = message.rejection.clone().map_or(payment.clone(), Err).and_then(|payment| {
             reservation?;
+            transaction.check_participant_limit(routing, signer, &payment)?;
             let deadline_ms = transaction.check_conditions(&payment, signer, now_ms)?;
             payload.as_ref().map(|_| deadline_ms).map_err(Rejection::clone)
         });

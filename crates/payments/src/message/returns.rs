@@ -70,7 +70,7 @@ impl PreparedTransaction {
         let search =
             Search { original, debtor: payment.creditor, counterparty: Some(payment.creditor) };
         let selection = search.select_payment(ledger).await?;
-        Ok(selection.and_then(|booking| check_returnable(&booking, &payment)))
+        Ok(selection.and_then(|(booking, _)| check_returnable(&booking, &payment)))
     }
 
     /// Submits `transfer` with the first unused slot of `original`, or else closes its id.
@@ -102,7 +102,8 @@ impl PreparedTransaction {
                     }
                 }
             };
-            remaining_amount = remaining_amount.saturating_sub(get_returned_amount(&holder));
+            remaining_amount =
+                remaining_amount.saturating_sub(find_returned_amount(ledger, &holder).await?);
             if is_sole_return && remaining_amount < original.amount {
                 reason = CloseReason::Duplicate { related_id: slot_id };
                 break;
@@ -113,11 +114,18 @@ impl PreparedTransaction {
     }
 }
 
-/// Before release 0.7.0, the entry under a slot's id was the return itself, with any outcome.
-fn get_returned_amount(holder: &CertifiedEntry) -> i64 {
-    let Entry { instruction, outcome, .. } = holder.get_entry();
-    let is_settled = matches!(instruction.kind, Kind::Slot { .. }) || *outcome == Outcome::Settled;
-    if is_settled { instruction.amount } else { 0 }
+/// Before release 0.7.0, the entry under a slot's id was the return itself, with any outcome. A return
+/// that its receiver must accept takes its slot when it is reserved, and counts unless it has failed.
+async fn find_returned_amount(
+    ledger: &impl Ledger,
+    holder: &CertifiedEntry,
+) -> Result<i64, Unavailable> {
+    let Entry { debtor, instruction, mut outcome } = *holder.get_entry();
+    if let Kind::Slot { payment_id } = instruction.kind {
+        let completion = ledger.find_entry(debtor.to_completion_range(), payment_id, 0).await?;
+        outcome = completion.map_or(Outcome::Settled, |entry| entry.get_outcome());
+    }
+    Ok(if outcome == Outcome::Settled { instruction.amount } else { 0 })
 }
 
 fn check_returnable(original: &Booking, payment: &Payment) -> Result<Entry, Rejection> {

@@ -4,14 +4,17 @@
 
 use std::time::Duration;
 
-use pelham_client::CertifiedEntry;
+use pelham_client::{CertifiedEntry, TransferContent};
 use pelham_iso20022::{
     CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, camt053::Booking,
     format_ledger_reference,
 };
 use pelham_types::{AccountId, Role, TransferId};
 
-use crate::{Ledger, Unavailable, booking::build_booking, legacy, links::follow_links};
+use crate::{
+    Ledger, Unavailable, booking::build_booking, legacy, links::follow_links,
+    open_payments::find_latest_entry,
+};
 
 /// The bank may know a payment from a validator that is this far ahead of those that answered.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -46,22 +49,43 @@ pub(crate) async fn list_elements(
 }
 
 impl Search<'_> {
-    /// Returns the payment, settled or not, for a message that is rejected if there is none.
-    pub async fn select_payment(&self, ledger: &impl Ledger) -> Selection<Booking> {
-        let mut selection = self.select_entry(ledger).await?;
+    /// Returns the payment, settled or not, and its latest entry, for a message that is rejected if there
+    /// is none.
+    pub async fn select_payment(
+        &self,
+        ledger: &impl Ledger,
+    ) -> Selection<(Booking, CertifiedEntry)> {
+        let entry = match self.select_known_entry(ledger).await? {
+            // The migration closes today's id of an old message as a duplicate of that message.
+            Ok(entry) => follow_links(ledger, entry).await?,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
+        Ok(self.check_payment(ledger, &entry).await?.map(|booking| (booking, entry)))
+    }
+
+    /// Returns the payment's first entry, and compares only what that has without its payload.
+    pub async fn select_first_entry(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
+        let first = match self.select_known_entry(ledger).await? {
+            Ok(entry) => entry.get_first_entry().clone(),
+            Err(rejection) => return Ok(Err(rejection)),
+        };
+        let result = self.check_parties(ledger, &first);
+        Ok(result.and_then(|()| self.check_booking(ledger, &first, None)).map(|_| first))
+    }
+
+    /// Like [`Self::select_entry`], for a payment that the bank has seen.
+    async fn select_known_entry(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
+        let selection = self.select_entry(ledger).await?;
         if selection.as_ref().is_err_and(|rejection| rejection.reason == Reason::UnknownOriginal) {
             tokio::time::sleep(RETRY_DELAY).await;
-            selection = self.select_entry(ledger).await?;
+            return Box::pin(self.select_entry(ledger)).await;
         }
-        match selection {
-            // The migration closes today's id of an old message as a duplicate of that message.
-            Ok(entry) => self.check_payment(ledger, &follow_links(ledger, entry).await?).await,
-            Err(rejection) => Ok(Err(rejection)),
-        }
+        Ok(selection)
     }
 
     /// Returns the entry of the first stated value among the location, the debtor's registered
-    /// elements, the `UETR` and the `TxId`. For a key, that is the entry of its payment.
+    /// elements, the `UETR` and the `TxId`. For a key, that is the entry of its payment. A deferred
+    /// payment may have either of its entries.
     pub async fn select_entry(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
         let type_name = self.original.get_type_name();
         let registered = list_elements(ledger, self.debtor, type_name.as_deref()).await?;
@@ -72,7 +96,10 @@ impl Search<'_> {
             None => None,
         };
         if let Some(location) = self.original.location {
-            // The look-up costs far less than the location's block.
+            // The look-ups cost far less than the location's block.
+            if let Some(first) = entry.take_if(|entry| entry.get_cursor() < location) {
+                entry = Some(find_latest_entry(ledger, first).await?);
+            }
             if entry.as_ref().is_none_or(|entry| entry.get_cursor() != location) {
                 entry = ledger.find_entry_at(location).await?;
             }
@@ -111,23 +138,37 @@ impl Search<'_> {
         ledger: &impl Ledger,
         certified: &CertifiedEntry,
     ) -> Selection<Booking> {
-        let entry = certified.get_entry();
-        if entry.get_role() != Role::Payment || !entry.has_party(ledger.get_member()) {
-            return Ok(Err(self.reject_absent()));
-        }
-        let content = ledger.read_content(certified).await?;
-        let booking = build_booking(certified, Some(&content));
-        if !legacy::is_unreadable_message(entry, &content)
-            && let Err(rejection) = self.original.check_references(&booking)
-        {
+        if let Err(rejection) = self.check_parties(ledger, certified) {
             return Ok(Err(rejection));
+        }
+        let content = ledger.read_content(certified.get_first_entry()).await?;
+        Ok(self.check_booking(ledger, certified, Some(&content)))
+    }
+
+    fn check_parties(&self, ledger: &impl Ledger, entry: &CertifiedEntry) -> Result<(), Rejection> {
+        let entry = entry.get_entry();
+        let is_own_payment =
+            entry.get_role() == Role::Payment && entry.has_party(ledger.get_member());
+        is_own_payment.then_some(()).ok_or_else(|| self.reject_absent())
+    }
+
+    fn check_booking(
+        &self,
+        ledger: &impl Ledger,
+        certified: &CertifiedEntry,
+        content: Option<&TransferContent>,
+    ) -> Result<Booking, Rejection> {
+        let (entry, configuration) = (certified.get_entry(), ledger.get_configuration());
+        let booking = build_booking(&configuration, certified, content);
+        if !content.is_some_and(|content| legacy::is_unreadable_message(entry, content)) {
+            self.original.check_references(&booking)?;
         }
         if let Some(member) = self.counterparty.filter(|member| !entry.has_party(*member)) {
             let location = format_ledger_reference(booking.location);
             let detail = format!("member {member} is no party to the payment at {location}");
-            return Ok(Err(Rejection::new(Reason::IncorrectAgent, detail)));
+            return Err(Rejection::new(Reason::IncorrectAgent, detail));
         }
-        Ok(self.original.check_values(&ledger.get_configuration(), &booking).map(|()| booking))
+        self.original.check_values(&configuration, &booking).map(|()| booking)
     }
 
     fn reject_missing(&self, registered: &[IdElement]) -> Rejection {

@@ -2,16 +2,16 @@
 
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
-    BankReferences, Reason, Rejection, StatusQuery,
+    BankReferences, Reason, Rejection, Routing, StatusQuery,
     camt053::Booking,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
-use pelham_types::{AccountId, Configuration, Outcome, Role};
+use pelham_types::{AccountId, Outcome, Role};
 
 use super::selection::{Search, Selection};
 use crate::{
     Ledger, Unavailable, booking::build_booking, legacy, links::follow_links,
-    settlement::build_status,
+    open_payments::find_latest_entry, settlement::build_status,
 };
 
 /// A query, and the members between which its payment is searched.
@@ -22,12 +22,8 @@ pub(super) struct PreparedQuery {
 }
 
 impl PreparedQuery {
-    pub fn new(
-        configuration: &Configuration,
-        signer: AccountId,
-        query: StatusQuery,
-    ) -> Result<Self, Rejection> {
-        let (debtor, counterparty) = query.resolve_parties(configuration, signer)?;
+    pub fn new(routing: Routing, signer: AccountId, query: StatusQuery) -> Result<Self, Rejection> {
+        let (debtor, counterparty) = query.resolve_parties(routing, signer)?;
         Ok(Self { query, debtor, counterparty })
     }
 
@@ -63,7 +59,7 @@ impl PreparedQuery {
             false => search.select_entry(ledger).await?,
         };
         let entry = match selection {
-            Ok(entry) => entry,
+            Ok(entry) => find_latest_entry(ledger, entry).await?,
             Err(rejection) => return Ok(Err(rejection)),
         };
         let id = entry.get_entry().instruction.id;
@@ -91,7 +87,7 @@ impl PreparedQuery {
                     TransferResult::Conflict(payment)
                 }
             }
-            _ => TransferResult::Certified(entry),
+            _ => TransferResult::Certified(entry).separate_open(),
         };
         Ok(booking.map(|booking| TransactionStatus {
             inquiry: Some(self.build_inquiry(booking.references, None)),
@@ -107,7 +103,7 @@ impl PreparedQuery {
         entry: &CertifiedEntry,
     ) -> Selection<Booking> {
         match entry.get_entry().get_role() {
-            Role::Close => Ok(Ok(build_booking(entry, None))),
+            Role::Close => Ok(Ok(build_booking(&ledger.get_configuration(), entry, None))),
             _ if self.query.is_about_return() => self.check_return(ledger, entry).await,
             _ => search.check_payment(ledger, entry).await,
         }
@@ -138,7 +134,9 @@ impl PreparedQuery {
         {
             return Ok(Err(reject_unknown_return()));
         }
-        let booking = build_booking(certified, Some(&ledger.read_content(certified).await?));
+        let (configuration, content) =
+            (ledger.get_configuration(), ledger.read_content(certified.get_first_entry()).await?);
+        let booking = build_booking(&configuration, certified, Some(&content));
         let payment = match booking.references.original_id.as_ref().and_then(|x| x.parse().ok()) {
             Some(id) => ledger.find_entry(self.debtor, id, 0).await?,
             None => None,
@@ -146,8 +144,9 @@ impl PreparedQuery {
         let Some(payment) = payment.filter(|x| x.get_entry().has_party(entry.debtor)) else {
             return Ok(Err(reject_unknown_return()));
         };
-        let payment = build_booking(&payment, Some(&ledger.read_content(&payment).await?));
-        let is_match = self.query.matches_return(&ledger.get_configuration(), &booking, &payment);
+        let payment =
+            build_booking(&configuration, &payment, Some(&ledger.read_content(&payment).await?));
+        let is_match = self.query.matches_return(&configuration, &booking, &payment);
         Ok(is_match.then_some(booking).ok_or_else(reject_unknown_return))
     }
 }

@@ -9,13 +9,15 @@ use pelham_iso20022::{
     IdElement, Payment, Reason, Rejection, Transaction,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{CloseReason, Height, Instruction, Kind, Outcome, Role, TransferId};
+use pelham_types::{CloseReason, Height, Instruction, Kind, Role, TransferId};
 
 use crate::{
     Ledger, Unavailable,
     legacy::{self, Comparison},
     links::follow_links,
+    open_payments::LinkTerms,
     registration::reject_unregistered,
+    resolution::resolve_result,
     settlement::{build_status, build_transfer, describe_original},
 };
 
@@ -67,6 +69,7 @@ impl PreparedTransaction {
         &self,
         ledger: &impl Ledger,
         element: Option<IdElement>,
+        link: Option<&LinkTerms>,
     ) -> TransactionStatus {
         let id = self.derive_id(element);
         // Boxed, so that the future of a valid credit transfer stays small.
@@ -74,7 +77,7 @@ impl PreparedTransaction {
             Some(id) if self.transaction.is_return() => {
                 Box::pin(self.settle_return(ledger, id)).await
             }
-            Some(id) => self.settle_credit_transfer(ledger, id).await,
+            Some(id) => self.settle_credit_transfer(ledger, id, link).await,
             None => Box::pin(self.refuse(ledger, None, self.reject_missing_element(element))).await,
         };
         status.unwrap_or_else(|Unavailable| self.build_status(id, Status::Pending))
@@ -84,12 +87,23 @@ impl PreparedTransaction {
         &self,
         ledger: &impl Ledger,
         id: TransferId,
+        link: Option<&LinkTerms>,
     ) -> Result<TransactionStatus, Unavailable> {
         let keys = self.transaction.references.list_keys(id, ledger.has_unique_transaction_id());
         let transfer = self.build_transfer(ledger, id).with_keys(keys);
         let transfer = match &self.validity {
             _ if self.is_resolution => transfer.into_close(CloseReason::Resolved),
-            Ok(_) => self.wait_for_start(ledger).await.map(|()| transfer)?,
+            Ok(_) => {
+                self.wait_for_start(ledger).await?;
+                match link {
+                    Some(link) => link.apply_to(ledger.get_member(), transfer),
+                    None => {
+                        let terms =
+                            ledger.get_terms().merge_request(self.transaction.scheme_request);
+                        terms.apply_to(transfer)
+                    }
+                }
+            }
             Err(rejection) => {
                 return Box::pin(self.refuse(ledger, Some(id), rejection.clone())).await;
             }
@@ -159,7 +173,7 @@ impl PreparedTransaction {
         {
             let Some(entry) = ledger.find_entry(member, key, 0).await? else { continue };
             let payment = follow_links(ledger, entry).await?;
-            if payment.get_outcome() == Outcome::Settled {
+            if payment.get_outcome().takes_keys() {
                 refusal.original = describe_original(&payment);
                 break;
             }
@@ -202,6 +216,9 @@ impl PreparedTransaction {
         let (result, comparison) = match result {
             TransferResult::Conflict(entry) => {
                 Box::pin(self.inspect_conflict(ledger, entry)).await?
+            }
+            result @ TransferResult::Open(_) if self.is_resolution => {
+                (Box::pin(resolve_result(ledger, result)).await, Comparison::Equal)
             }
             result => (result, Comparison::Equal),
         };

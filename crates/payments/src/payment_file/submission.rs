@@ -12,7 +12,7 @@ use pelham_types::Outcome;
 
 use super::{PaymentFile, row::CheckedRow};
 use crate::{
-    OutcomeCounts, Submission,
+    Ledger, OutcomeCounts, Submission,
     settlement::{explain_result, get_result_name, get_status, is_already_settled},
     spreadsheet::escape_formula,
 };
@@ -108,6 +108,7 @@ async fn start_rows(
 ) -> bool {
     let mut is_sending = true;
     for transfer in rows.iter().map(CheckedRow::to_transfer) {
+        let transfer = submission.get_terms().apply_to(transfer);
         let pending = if is_sending { submission.start_transfer(transfer).await } else { None };
         is_sending = pending.is_some();
         if is_sending {
@@ -139,7 +140,7 @@ async fn wait_for_results(
 /// Explains a conflict with a settlement that has the values of `row`, and another transfer id.
 fn describe_copy(row: &CheckedRow, result: &TransferResult) -> Option<String> {
     let TransferResult::Conflict(entry) = result else { return None };
-    let original = &entry.get_entry().instruction;
+    let original = &entry.get_first_entry().get_entry().instruction;
     let is_copy = original.id != row.payment.id
         && entry.get_outcome() == Outcome::Settled
         && row.to_transfer().matches_values(original);
@@ -161,7 +162,7 @@ impl<W: Write, F: FnMut()> OutcomeWriter<W, F> {
             .or_else(|| explain_result(result, is_already_settled))
             .unwrap_or_default();
         let [height, position, time] = match result {
-            TransferResult::Certified(entry) => {
+            TransferResult::Certified(entry) | TransferResult::Open(entry) => {
                 let (cursor, time_ms) = (entry.get_cursor(), entry.get_header().time_ms);
                 [cursor.height.to_string(), cursor.position.to_string(), format_time(time_ms)]
             }

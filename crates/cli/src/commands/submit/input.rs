@@ -46,7 +46,8 @@ impl Input {
             reader.take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
             let message =
                 PreparedMessage::new(options.configuration, options.signer, &bytes.into());
-            (Content::Message(message), "pacs002.xml")
+            let is_receipt = message.build_local_report().is_receipt();
+            (Content::Message(message), if is_receipt { "camt025.xml" } else { "pacs002.xml" })
         } else {
             (Content::Table(PaymentFile::check(reader, options)?), "outcomes.csv")
         };

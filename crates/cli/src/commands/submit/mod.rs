@@ -7,9 +7,10 @@ mod report;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use futures_util::{FutureExt, StreamExt, stream};
 use pelham_client::ReadError;
+use pelham_connector::http::parse_link_legs;
 use pelham_payments::{
     OutcomeCounts, Settler, Submission,
     message::{count_statuses, render_report},
@@ -25,6 +26,7 @@ use crate::{
     exit::Exit,
     files::{self, OutputFile},
     output::{Output, start_progress_bar},
+    payment::TermsArguments,
     session::{ClientArguments, Session},
 };
 
@@ -35,8 +37,7 @@ const MAX_PENDING_MESSAGES: usize = 1024;
 pub struct Arguments {
     #[command(flatten)]
     client: ClientArguments,
-    /// CSV files (id,creditor,amount,currency), or pacs.008, pacs.009, pacs.004, pacs.028, camt.056
-    /// or camt.029 messages.
+    /// CSV files (id,creditor,amount,currency), or ISO 20022 messages.
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
     /// Where to write NAME.outcomes.csv and NAME.pacs002.xml [default: beside each input].
@@ -58,6 +59,14 @@ pub struct Arguments {
     /// Check the files and compare their totals with the balances, but send nothing.
     #[arg(long)]
     check: bool,
+    #[command(flatten)]
+    terms: TermsArguments,
+    /// Settle all transactions of each message together or not at all.
+    #[arg(long, conflicts_with_all = ["mode", "priority"])]
+    linked: bool,
+    /// Also link them with the other debtors' legs in this document, which is as for `pelham link`.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["mode", "priority"])]
+    link: Option<PathBuf>,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
@@ -77,13 +86,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         ..CheckOptions::new(session.get_configuration(), session.member)
     };
     let directory = arguments.output_directory.as_deref();
-    let inputs = (arguments.paths.iter())
+    let mut inputs = (arguments.paths.iter())
         .map(|path| {
             Input::read(path, directory, &options)
                 .map_err(|error| session.qualify_refusal(error))
                 .with_context(|| format!("nothing was sent because of {}", path.display()))
         })
         .collect::<anyhow::Result<Vec<_>>>()?;
+    let has_only_messages = inputs.iter().all(Input::is_message);
+    let terms = arguments.terms.to_terms(has_only_messages)?;
+    if arguments.linked || arguments.link.is_some() {
+        ensure!(
+            has_only_messages,
+            "only a message's transactions can be linked; use `pelham link`"
+        );
+        link_messages(&session, &mut inputs, arguments.link.as_deref())?;
+    }
     if arguments.check {
         let settler = session.build_settler(session.options.read_timeout);
         if !input::check_unique_ids(&settler, &inputs).await.context("nothing was sent")? {
@@ -99,12 +117,32 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         let files = inputs.iter().zip(&totals).map(|(x, sums)| FileReport::from_checked(x, sums));
         return Report::new(files.collect(), Some(coverage)).print_report(session.output);
     }
-    let settler = session.create_settler()?;
+    let settler = session.create_settler()?.with_terms(terms);
     if !input::check_unique_ids(&settler, &inputs).await.context("nothing was sent")? {
         settler.cancel_submissions();
     }
     input::prepare_outputs(&inputs).context("nothing was sent")?;
     settle_and_report(&settler, &inputs, session.output).await
+}
+
+fn link_messages(
+    session: &Session,
+    inputs: &mut [Input],
+    link_file: Option<&Path>,
+) -> anyhow::Result<()> {
+    let read_legs = |path: &Path| {
+        let document = files::read_file(path, files::MAX_PROOF_BYTES)?;
+        parse_link_legs(session.get_configuration(), session.member, &document)
+            .map_err(|error| session.qualify_refusal(anyhow!(error.message)))
+            .with_context(|| format!("nothing was sent because of {}", path.display()))
+    };
+    let legs = link_file.map(read_legs).transpose()?.unwrap_or_default();
+    for input in inputs {
+        if let Content::Message(message) = &mut input.content {
+            message.link_transactions(legs.clone());
+        }
+    }
+    Ok(())
 }
 
 /// Gets the final outcome of each transaction of the message at `path`, without paying.

@@ -58,7 +58,7 @@ struct TransactionReport {
     status: &'static str,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     already_settled: bool,
-    reason: Option<&'static str>,
+    reason: Option<String>,
     detail: Option<String>,
     /// With a rejection: the outcome of the instruction that has the id.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -74,6 +74,7 @@ impl Report {
     pub fn print_report(&self, output: Output) -> anyhow::Result<Exit> {
         output.print_value(self)?;
         Ok(match self.counts.unknown_count {
+            0 if self.counts.rejected_count == 0 && self.counts.open_count > 0 => Exit::NoPayment,
             0 => Exit::from_success(self.counts.rejected_count == 0),
             _ => Exit::Unknown,
         })
@@ -126,11 +127,15 @@ impl TransactionReport {
     fn new(id: Option<TransferId>, status: &Status, already_settled: bool) -> Self {
         let (reason, detail) = match status {
             Status::Rejected(rejection) => {
-                (Some(rejection.reason.get_code()), Some(rejection.detail.clone()))
+                (Some(rejection.reason.get_code().into()), Some(rejection.detail.clone()))
             }
             Status::Settled { time_ms, .. } if already_settled => {
                 (None, Some(describe_repeat(*time_ms)))
             }
+            Status::Open { is_queued, .. } => (
+                None,
+                Some(format!("{}; not paid yet", if *is_queued { "queued" } else { "reserved" })),
+            ),
             _ => (None, None),
         };
         Self { id, status: status.get_code(), already_settled, reason, detail, original: None }
@@ -143,6 +148,8 @@ impl fmt::Display for Report {
         if let Some(coverage) = &self.coverage {
             coverage.iter().try_for_each(|currency| writeln!(formatter, "{currency}"))?;
             writeln!(formatter, "nothing was sent")?;
+        } else if self.counts.unknown_count == 0 && self.counts.open_count > 0 {
+            writeln!(formatter, "run the same command again to learn the final outcomes")?;
         } else if self.counts.unknown_count > 0 {
             writeln!(formatter, "run the same command again to learn the unknown outcomes")?;
         }
@@ -170,7 +177,7 @@ impl fmt::Display for FileReport {
         }
         for TransactionReport { id, status, reason, detail, .. } in &self.transactions {
             let id = id.map(|id| id.to_string());
-            let parts = [Some(*status), *reason, id.as_deref(), detail.as_deref()];
+            let parts = [Some(*status), reason.as_deref(), id.as_deref(), detail.as_deref()];
             writeln!(formatter, "  {}", parts.into_iter().flatten().collect::<Vec<_>>().join(" "))?;
         }
         Ok(())

@@ -10,11 +10,11 @@ use std::{
 };
 
 use futures_util::future::{Either, select};
-use pelham_client::{ReadError, StreamOptions, StreamedTransfer, TransferContent};
+use pelham_client::{PaymentStream, ReadError, StreamOptions, StreamedTransfer, TransferContent};
 use pelham_iso20022::BankReferences;
 use pelham_payments::{HeightTracker, extract_references};
 use pelham_types::{
-    Height, Partition,
+    Height, Partition, Role,
     client_protocol::{Cursor, PayloadResult},
 };
 use serde::Serialize;
@@ -152,15 +152,18 @@ async fn queue_transfers(
     from: Cursor,
     queue: &JobQueue,
 ) -> anyhow::Result<()> {
-    let mut stream = session
-        .client
-        .stream_transfers(StreamOptions {
-            from,
-            include_outgoing: !arguments.incoming,
-            include_payloads: !arguments.no_references,
-            read: arguments.read.to_options(),
-        })
-        .with_partition(arguments.partition);
+    let stream = session.client.stream_transfers(StreamOptions {
+        from,
+        include_outgoing: !arguments.incoming,
+        include_payloads: !arguments.no_references,
+        read: arguments.read.to_options(),
+    });
+    let read = (!arguments.no_references).then(|| arguments.read.to_options());
+    let mut stream = PaymentStream::new(
+        session.client.clone(),
+        stream.with_partition(arguments.partition),
+        read,
+    );
     let mut remaining_count = arguments.count.unwrap_or(usize::MAX);
     while remaining_count > 0 {
         let cursor = stream.get_cursor();
@@ -172,7 +175,9 @@ async fn queue_transfers(
             }
         };
         let configuration = session.client.get_configuration();
-        for transfer in page.into_iter().take(remaining_count) {
+        // An answer's effect is its payment's final entry.
+        let page = page.into_iter().filter(|x| x.entry.get_entry().get_role() != Role::Answer);
+        for transfer in page.take(remaining_count) {
             let view = TransferView::from_entry(&configuration, &transfer.entry);
             let references = transfer.payload.clone().map(|payload| {
                 let content = TransferContent { payload, reference: transfer.reference.clone() };

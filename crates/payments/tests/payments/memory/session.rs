@@ -9,7 +9,7 @@ use std::{
 };
 
 use pelham_client::{CertifiedEntry, Cursor, Step, Transfer, TransferContent, TransferResult};
-use pelham_payments::{Ledger, Unavailable};
+use pelham_payments::{Ledger, Terms, Unavailable};
 use pelham_types::{AccountId, Configuration, Header, Height, IdElement, TransferId};
 use rand::{Rng, seq::IndexedRandom};
 use tokio::time::sleep;
@@ -128,6 +128,10 @@ impl Ledger for Session {
         self.network.lock_chain().options.has_unique_transaction_id
     }
 
+    fn get_terms(&self) -> Terms {
+        Terms::default()
+    }
+
     fn has_legacy_entries(&self) -> bool {
         self.network.lock_chain().options.has_legacy_entries
             && self.planted_bug != Some(PlantedBug::NoLegacyReturns)
@@ -183,6 +187,16 @@ impl Ledger for Session {
         min_height: Height,
     ) -> Result<Option<CertifiedEntry>, Unavailable> {
         self.read_entry(min_height, |chain| chain.find_entry(debtor, id)).await
+    }
+
+    async fn wait_for_completion(
+        &self,
+        first: &CertifiedEntry,
+        min_height: Height,
+    ) -> Result<CertifiedEntry, Unavailable> {
+        let (debtor, id) = first.get_payment_key();
+        let completion = self.find_entry(debtor.to_completion_range(), id, min_height).await?;
+        completion.map(|entry| entry.with_first_entry(first.clone())).ok_or(Unavailable)
     }
 
     async fn find_entry_at(&self, location: Cursor) -> Result<Option<CertifiedEntry>, Unavailable> {

@@ -23,7 +23,7 @@ pub(super) fn is_repeated_in_message(status: &TransactionStatus) -> bool {
 pub(super) fn classify_status(status: &TransactionStatus) -> Answer {
     let rejection = match &status.status {
         Status::Settled { location, .. } => return Answer::Settled(*location),
-        Status::Pending | Status::Delivered { .. } => return Answer::Pending,
+        Status::Pending | Status::Open { .. } | Status::Delivered { .. } => return Answer::Pending,
         Status::Rejected(rejection) => rejection,
     };
     // The workload has no other cause of AM09 than an excess.

@@ -1,21 +1,36 @@
 //! Reads the entries of a statement.
 
-use pelham_client::{CertifiedEntry, Client, PayloadResult, StreamOptions};
-use pelham_iso20022::camt053::Booking;
-use pelham_types::{Height, client_protocol::Cursor};
-use tokio::time::Instant;
+use std::collections::BTreeMap;
 
-use super::{StatementError, StatementOptions};
-use crate::{
-    booking::build_booking,
+use pelham_client::{CertifiedEntry, Client, PayloadResult, PaymentKey, RecentMap, StreamOptions};
+use pelham_iso20022::camt053::{Booking, Totals};
+use pelham_payments::{
+    build_booking,
     spool::{Spool, SpoolWriter},
 };
+use pelham_types::{CurrencyCode, Height, client_protocol::Cursor};
+use tokio::time::Instant;
+
+use crate::{Detail, StatementError, StatementOptions};
 
 /// A page's scan gets this fraction of the time that remains when its first blocks arrive.
 const SCAN_TIME_DIVISOR: u32 = 4;
 /// The payload bytes and the entry count at which the queued entries' references are read.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_QUEUED_COUNT: usize = 8192;
+/// The least number of open payments whose first entries are kept. An older one takes a look-up.
+const MIN_OPEN_PAYMENT_COUNT: usize = 32_768;
+
+/// The settled entries of a page.
+pub(crate) struct Bookings {
+    /// Empty if only the totals are requested.
+    pub spool: Spool<Booking>,
+    pub totals: BTreeMap<CurrencyCode, Totals>,
+    /// The height up to which they are complete.
+    pub closing_height: Height,
+    /// The number of entries whose payload no key decrypts.
+    pub unreadable_count: u64,
+}
 
 struct BookingWriter<'a> {
     client: &'a Client,
@@ -24,17 +39,18 @@ struct BookingWriter<'a> {
     queue: Vec<CertifiedEntry>,
     queued_bytes: usize,
     unreadable_count: u64,
+    totals: BTreeMap<CurrencyCode, Totals>,
+    open_payments: RecentMap<PaymentKey, CertifiedEntry>,
 }
 
-/// Returns the settled entries above `opening`, and the height up to which they are complete. That
-/// is `closing`, unless the page limit ends them after an earlier block. Also returns the number
-/// of entries whose payload no key decrypts.
-pub(super) async fn fetch_bookings(
+/// Returns the settled entries above `opening`, up to `closing` unless the page limit ends them after an
+/// earlier block.
+pub(crate) async fn fetch_bookings(
     client: &Client,
     (opening, mut closing): (Height, Height),
     options: &StatementOptions,
     on_progress: impl Fn(u64, u64),
-) -> Result<(Spool<Booking>, Height, u64), StatementError> {
+) -> Result<Bookings, StatementError> {
     let (from, read) = (Cursor { height: opening + 1, position: 0 }, options.read);
     let mut stream = client.stream_transfers(StreamOptions {
         from,
@@ -50,6 +66,8 @@ pub(super) async fn fetch_bookings(
         queue: Vec::new(),
         queued_bytes: 0,
         unreadable_count: 0,
+        totals: BTreeMap::new(),
+        open_payments: RecentMap::new(MIN_OPEN_PAYMENT_COUNT),
     };
     let is_full = |entry_count, first_read_at: Option<Instant>| {
         (options.page_limit).is_some_and(|limit| {
@@ -76,6 +94,7 @@ pub(super) async fn fetch_bookings(
             if height > last_height && is_full(entry_count, first_read_at) {
                 closing = closing.min(height - 1);
             }
+            let entry = writer.join_entries(entry);
             if height <= closing && entry.get_entry().get_postings().next().is_some() {
                 (entry_count, last_height) = (entry_count + 1, height);
                 writer.append_entry(entry).await?;
@@ -83,17 +102,40 @@ pub(super) async fn fetch_bookings(
         }
     }
     writer.flush_queue().await?;
-    Ok((writer.spool.finish_writing()?, closing, writer.unreadable_count))
+    let BookingWriter { spool, totals, unreadable_count, .. } = writer;
+    Ok(Bookings {
+        spool: spool.finish_writing()?,
+        totals,
+        closing_height: closing,
+        unreadable_count,
+    })
 }
 
 impl BookingWriter<'_> {
+    /// Gives a completion its first entry, which has its references, if the statement has passed that.
+    fn join_entries(&mut self, entry: CertifiedEntry) -> CertifiedEntry {
+        if self.options.detail != Detail::References {
+            return entry;
+        }
+        let key = entry.get_payment_key();
+        if !entry.get_outcome().is_final() {
+            self.open_payments.insert_value(key, entry.clone(), 1);
+        } else if entry.lacks_first_entry()
+            && let Some(first) = self.open_payments.remove_value(&key)
+        {
+            return entry.with_first_entry(first);
+        }
+        entry
+    }
+
     async fn append_entry(&mut self, entry: CertifiedEntry) -> Result<(), StatementError> {
         // A certified entry keeps the other entries of its block in memory.
         let header = entry.get_header();
         if self.queue.last().is_none_or(|last| last.get_header().height != header.height) {
             self.queued_bytes += header.entry_count as usize * pelham_types::Entry::LEAF_BYTES;
         }
-        self.queued_bytes += entry.get_entry().instruction.payload_length as usize;
+        self.queued_bytes +=
+            entry.get_first_entry().get_entry().instruction.payload_length as usize;
         self.queue.push(entry);
         if self.queued_bytes >= MAX_QUEUED_BYTES || self.queue.len() >= MAX_QUEUED_COUNT {
             self.flush_queue().await?;
@@ -103,14 +145,21 @@ impl BookingWriter<'_> {
 
     async fn flush_queue(&mut self) -> Result<(), StatementError> {
         let mut contents = Vec::new();
-        if self.options.include_references {
+        if self.options.detail == Detail::References {
+            self.client.attach_first_entries(&mut self.queue, self.options.read).await?;
             let read = self.client.get_contents(&self.queue, self.options.read);
             contents = read.await.map_err(StatementError::References)?;
             let unreadable = contents.iter().filter(|x| x.payload == PayloadResult::MissingKey);
             self.unreadable_count += unreadable.count() as u64;
         }
+        let (configuration, member) = (self.client.get_configuration(), self.client.get_member());
         for (index, entry) in self.queue.drain(..).enumerate() {
-            self.spool.append_record(&build_booking(&entry, contents.get(index)))?;
+            let booking = build_booking(&configuration, &entry, contents.get(index));
+            let totals = self.totals.entry(booking.entry.instruction.currency).or_default();
+            totals.add_change(booking.get_balance_change(member));
+            if self.options.detail != Detail::Totals {
+                self.spool.append_record(&booking)?;
+            }
         }
         self.queued_bytes = 0;
         Ok(())

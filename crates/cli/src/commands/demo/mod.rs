@@ -1,4 +1,6 @@
-//! `pelham demo`: a temporary cluster settles transfers, and a receipt is verified offline.
+//! `pelham demo`: a temporary cluster settles payments of each mode, and a receipt is verified offline.
+
+mod scheme;
 
 use std::{
     fmt,
@@ -15,6 +17,7 @@ use rand::{Rng, RngCore};
 use serde::Serialize;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use self::scheme::{SchemeReport, settle_deferred_payments};
 use super::{
     cluster::{DEFAULT_VALIDATOR_COUNT, OPENING_BALANCE, START_TIMEOUT, build_validator_command},
     verify::verify_receipt,
@@ -52,6 +55,8 @@ struct DemoReport {
     median_latency_ms: u128,
     max_latency_ms: u128,
     verified_receipt: TransferView,
+    #[serde(flatten)]
+    scheme: SchemeReport,
 }
 
 /// A settled transfer, and the time from its submission to its verified receipt.
@@ -82,24 +87,29 @@ async fn run_demo(
     let cluster = Arc::new(Cluster::create(directory, options)?);
     let validators = start_validators(&cluster).await?;
     cluster.fund_members(OPENING_BALANCE).await?;
-    eprintln!("[2/5] The operator funded each member with {OPENING_BALANCE} in each currency.");
+    eprintln!("[2/6] The operator funded each member with {OPENING_BALANCE} in each currency.");
 
     let mut settlements = settle_transfers(&cluster, arguments).await?;
-    eprintln!("[3/5] Settled {} transfers with {PAYLOAD_BYTES}-byte payloads.", settlements.len());
+    eprintln!("[3/6] Settled {} transfers with {PAYLOAD_BYTES}-byte payloads.", settlements.len());
+    let scheme = settle_deferred_payments(&cluster).await?;
+    eprintln!(
+        "[4/6] A creditor accepted one payment and refused another, and a gridlock was cleared."
+    );
     drop(validators);
-    eprintln!("[4/5] Stopped the validators.");
+    eprintln!("[5/6] Stopped the validators.");
 
     settlements.sort_by_key(|(_, latency)| *latency);
     let (entry, median_latency) = &settlements[settlements.len() / 2];
     let network = pelham_config::load_network(&cluster.get_genesis_file())?;
     let verified_receipt = check_receipt(&network, entry)?;
-    eprintln!("[5/5] Verified a receipt offline against the genesis; an altered copy was refused.");
+    eprintln!("[6/6] Verified a receipt offline against the genesis; an altered copy was refused.");
     Ok(DemoReport {
         validator_count: arguments.validators,
         settled_count: settlements.len(),
         median_latency_ms: median_latency.as_millis(),
         max_latency_ms: settlements[settlements.len() - 1].1.as_millis(),
         verified_receipt,
+        scheme,
     })
 }
 
@@ -115,7 +125,7 @@ async fn start_validators(cluster: &Arc<Cluster>) -> anyhow::Result<Vec<ChildPro
     spawn_blocking(move || waiter.wait_until_ready(bounds.iter_members(), START_TIMEOUT)).await??;
     drop(spinner);
     eprintln!(
-        "[1/5] Started {validator_count} validator processes: {byzantine_count} may be Byzantine, \
+        "[1/6] Started {validator_count} validator processes: {byzantine_count} may be Byzantine, \
          {silenced_count} silenced, and {quorum} certify. Status page: {}",
         cluster.get_status_url(ValidatorIndex(0))?
     );
@@ -196,6 +206,7 @@ fn check_receipt(network: &Network, entry: &CertifiedEntry) -> anyhow::Result<Tr
 impl fmt::Display for DemoReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { verified_receipt, median_latency_ms, max_latency_ms, .. } = self;
+        self.scheme.fmt(formatter)?;
         writeln!(formatter, "receipt: {verified_receipt}")?;
         writeln!(
             formatter,

@@ -8,14 +8,14 @@ use std::{
 use pelham_iso20022::{
     BankReferences,
     camt053::{Booking, Boundary},
-    format_time,
+    format_date, format_time,
 };
+use pelham_payments::escape_formula;
 use pelham_types::{AccountId, Currency, Digest, Height, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Statement;
-use crate::spreadsheet::escape_formula;
+use crate::{Detail, Statement};
 
 /// The fields of [`LedgerValues`].
 const LEDGER_COLUMNS: &str = "type,height,position,time,transfer_id,counterparty,counterparty_name,currency,amount,balance,header_digest";
@@ -27,6 +27,41 @@ pub struct StatementRow {
     values: LedgerValues,
     #[serde(flatten)]
     references: BankReferences,
+    /// Of an entry, if the network has a cut-over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(format = Date)]
+    business_date: Option<String>,
+}
+
+/// What a JSON statement has before its rows.
+#[derive(Serialize, ToSchema)]
+pub struct StatementSummary {
+    member: u16,
+    /// Counts from 1.
+    page: u32,
+    /// Present if the statement is for a business day.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(format = Date)]
+    business_date: Option<String>,
+    /// Of a closed business day. Consecutive days have consecutive numbers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sequence_number: Option<u64>,
+    /// This page's totals in each currency.
+    totals: Vec<CurrencyTotals>,
+    /// Absent on the last page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_cursor: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct CurrencyTotals {
+    currency: String,
+    opening_balance: String,
+    credit_count: u64,
+    credit_sum: String,
+    debit_count: u64,
+    debit_sum: String,
+    closing_balance: String,
 }
 
 #[derive(Default, Serialize, ToSchema)]
@@ -51,12 +86,17 @@ struct LedgerValues {
 }
 
 impl Statement {
-    /// Writes the rows as CSV.
-    pub(super) fn write_csv(&self, output: impl Write) -> io::Result<()> {
+    /// Writes the rows as CSV, or else one row of totals for each currency.
+    pub(crate) fn write_csv(&self, output: impl Write) -> io::Result<()> {
+        if self.detail == Detail::Totals {
+            let mut writer = csv::Writer::from_writer(output);
+            self.list_totals().iter().try_for_each(|totals| writer.serialize(totals))?;
+            return writer.flush();
+        }
         let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(output);
         let reference_columns = BankReferences::default().list_fields().map(|(name, _)| name);
         writer.write_record(LEDGER_COLUMNS.split(',').chain(reference_columns))?;
-        self.visit_rows(|StatementRow { mut values, references }| {
+        self.visit_rows(|StatementRow { mut values, references, .. }| {
             values.counterparty_name =
                 values.counterparty_name.map(|name| escape_formula(&name).into());
             let texts =
@@ -66,18 +106,37 @@ impl Statement {
         writer.flush()
     }
 
-    /// Writes one JSON object with the member and the rows.
-    pub(super) fn write_json(&self, mut output: impl Write) -> io::Result<()> {
-        write!(output, r#"{{"member":{},"rows":["#, self.member)?;
+    /// Writes one JSON object with the summary and the rows.
+    pub(crate) fn write_json(&self, mut output: impl Write) -> io::Result<()> {
+        let summary = serde_json::to_string(&StatementSummary {
+            member: self.member.0,
+            page: self.page.number,
+            business_date: self.business_day.map(|day| format_date(day.date)),
+            sequence_number: self.business_day.and_then(|day| day.sequence_number),
+            totals: self.list_totals(),
+            next_cursor: self.get_next_cursor().map(|cursor| cursor.to_string()),
+        })?;
+        // The rows need not fit in memory, so they are appended to the object one by one.
+        write!(output, r#"{},"rows":["#, &summary[..summary.len() - 1])?;
         let mut separator = "";
         self.visit_rows(|row| {
             output.write_all(mem::replace(&mut separator, ",").as_bytes())?;
             Ok(serde_json::to_writer(&mut output, &row)?)
         })?;
-        match self.get_next_cursor() {
-            Some(cursor) => writeln!(output, r#"],"next_cursor":"{cursor}"}}"#),
-            None => writeln!(output, "]}}"),
-        }
+        writeln!(output, "]}}")
+    }
+
+    fn list_totals(&self) -> Vec<CurrencyTotals> {
+        let currencies = self.configuration.currencies.iter().zip(&self.totals).enumerate();
+        Vec::from_iter(currencies.map(|(index, (currency, totals))| CurrencyTotals {
+            currency: currency.code.to_string(),
+            opening_balance: currency.format_amount(self.opening.balances[index]),
+            credit_count: totals.credit_count,
+            credit_sum: currency.format_amount(totals.credit_sum),
+            debit_count: totals.debit_count,
+            debit_sum: currency.format_amount(totals.debit_sum),
+            closing_balance: currency.format_amount(self.closing.balances[index]),
+        }))
     }
 
     fn visit_rows(&self, mut visit: impl FnMut(StatementRow) -> io::Result<()>) -> io::Result<()> {
@@ -87,9 +146,10 @@ impl Statement {
             let booking = booking?;
             let code = booking.entry.instruction.currency;
             if let Some((index, currency)) = self.configuration.find_currency(code) {
-                balances[index] += booking.get_balance_change(self.member);
+                balances[index] += i128::from(booking.get_balance_change(self.member));
                 let values = self.build_entry_values(&booking, currency, balances[index]);
-                visit(StatementRow { values, references: booking.references })?;
+                let business_date = booking.business_date.map(format_date);
+                visit(StatementRow { values, references: booking.references, business_date })?;
             }
         }
         self.build_balance_rows("closing_balance", &self.closing).try_for_each(visit)
@@ -113,14 +173,18 @@ impl Statement {
                 header_digest: Some(boundary.header_digest),
                 ..LedgerValues::default()
             })
-            .map(|values| StatementRow { values, references: BankReferences::default() })
+            .map(|values| StatementRow {
+                values,
+                references: BankReferences::default(),
+                business_date: None,
+            })
     }
 
     fn build_entry_values(
         &self,
         booking: &Booking,
         currency: Currency,
-        balance: i64,
+        balance: i128,
     ) -> LedgerValues {
         let Booking { location, time_ms, entry, .. } = booking;
         let change = booking.get_balance_change(self.member);

@@ -1,13 +1,14 @@
 //! Translates a range of heights or times into the two blocks that bound it.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use pelham_client::{Client, ReadError, ReadOptions};
+use pelham_iso20022::camt053::Page;
 use pelham_types::{Header, Height, RuleCommitment};
 use tokio::time::{Instant, sleep};
 
-use super::StatementError;
+use crate::StatementError;
 
 /// How long to wait for a block at or after the end time, so that the current time is a valid end.
 const END_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,16 +38,37 @@ impl Bound {
             "expected a date such as 2027-01-04, or a time with an offset such as 2027-01-04T09:00:00Z",
         )
     }
+}
 
-    /// Returns the first and the last height in the cursor of a statement's next page.
-    pub fn parse_cursor(text: &str) -> Option<(Self, Self)> {
-        let (first, last) = text.split_once("..")?;
-        Some((Self::Height(first.parse().ok()?), Self::Height(last.parse().ok()?)))
+/// Where the next page of a statement starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageCursor {
+    pub(crate) next_height: Height,
+    /// The next page.
+    pub(crate) page: Page,
+}
+
+impl fmt::Display for PageCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Page { number, heights: (first, last) } = self.page;
+        write!(formatter, "{}..{last}.{number}.{first}", self.next_height)
+    }
+}
+
+impl PageCursor {
+    /// Parses the displayed form.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (next, rest) = text.split_once("..")?;
+        let [last, number, first] = Vec::from_iter(rest.split('.'))[..] else { return None };
+        let (next_height, heights) =
+            (next.parse().ok()?, (first.parse().ok()?, last.parse().ok()?));
+        let number = number.parse().ok().filter(|number| (2..u32::MAX).contains(number))?;
+        Some(Self { next_height, page: Page { number, heights } })
     }
 }
 
 /// Returns the heights whose balances open and close the statement.
-pub(super) async fn resolve_range(
+pub(crate) async fn resolve_range(
     client: &Client,
     (start, end): (Option<Bound>, Option<Bound>),
     read: ReadOptions,
@@ -154,7 +176,7 @@ async fn read_time_ms(
 }
 
 /// Returns the time of the first block that has one. The blocks before q clock readings have none.
-pub(super) async fn find_first_time_ms(
+pub(crate) async fn find_first_time_ms(
     client: &Client,
     read: ReadOptions,
 ) -> Result<u64, ReadError> {

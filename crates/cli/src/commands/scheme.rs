@@ -1,0 +1,112 @@
+//! `pelham cutover` and `pelham directory`: the business days, and the indirect participants.
+
+use std::{fs::File, path::PathBuf};
+
+use anyhow::Context;
+use pelham_iso20022::parse_date;
+use pelham_payments::directory::{DirectoryView, read_entries};
+use pelham_types::{Cutover, Operation, input::parse_deadline};
+
+use crate::{exit::Exit, proposal::OperatorArguments, session::ClientArguments};
+
+const DAY_MS: i64 = 86_400_000;
+
+#[derive(clap::Subcommand)]
+pub enum CutoverAction {
+    /// End one business day at a given time, and each later one 24 hours after the one before.
+    Set {
+        /// The end of the day whose date it has, such as 2027-01-04T18:00:00+01:00. Midnight ends the
+        /// day before.
+        #[arg(long, value_name = "TIME", value_parser = parse_cutover)]
+        end: Cutover,
+        #[command(flatten)]
+        operator: OperatorArguments,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum DirectoryAction {
+    /// List the entries, or show the one that has a BIC or clearing id today.
+    Show {
+        identifier: Option<String>,
+        #[command(flatten)]
+        client: ClientArguments,
+    },
+    /// As the operator: remove entries, and then add others, in one step.
+    #[command(group(clap::ArgGroup::new("changes").required(true).multiple(true)))]
+    Change {
+        /// A CSV file with identifier,name,member, and optionally first_date,last_date,payment_limits.
+        #[arg(long, value_name = "FILE", group = "changes")]
+        add: Option<PathBuf>,
+        /// Remove all entries of this identifier. Repeat it for each one.
+        #[arg(long, value_name = "IDENTIFIER", group = "changes")]
+        remove: Vec<String>,
+        #[command(flatten)]
+        operator: OperatorArguments,
+    },
+}
+
+pub async fn set_cutover(
+    CutoverAction::Set { end, operator }: CutoverAction,
+) -> anyhow::Result<Exit> {
+    let session = operator.client.open_operator_session().await?;
+    operator.run_operation(&session, Operation::SetCutover(end)).await
+}
+
+pub async fn run_directory_action(action: DirectoryAction) -> anyhow::Result<Exit> {
+    match action {
+        DirectoryAction::Show { identifier, client } => {
+            let session = client.open_session().await?;
+            let now_ms = session.client.get_time_ms();
+            let view =
+                DirectoryView::new(session.get_configuration(), identifier.as_deref(), now_ms);
+            session.output.print_value(&view).map(|()| Exit::Success)
+        }
+        DirectoryAction::Change { add, remove: removed, operator } => {
+            let session = operator.client.open_operator_session().await?;
+            let read_file = |path: PathBuf| {
+                let entries = File::open(&path).map_err(|error| error.to_string());
+                let entries =
+                    entries.and_then(|file| read_entries(session.get_configuration(), file));
+                entries
+                    .map_err(anyhow::Error::msg)
+                    .with_context(|| format!("cannot use {}", path.display()))
+            };
+            let added = add.map(read_file).transpose()?.unwrap_or_default();
+            operator.run_operation(&session, Operation::ChangeDirectory { added, removed }).await
+        }
+    }
+}
+
+fn parse_cutover(text: &str) -> anyhow::Result<Cutover> {
+    let invalid = "expected a time with a UTC offset, such as 2027-01-04T18:00:00+01:00";
+    let end_ms = parse_deadline(text).ok().context(invalid)?.cast_signed();
+    let local_date = text.get(.."2027-01-04".len()).and_then(parse_date).context(invalid)?;
+    let is_midnight = text.parse::<jiff::civil::DateTime>().map_or_else(
+        |_| end_ms % DAY_MS == 0,
+        |local_time| local_time.time() == jiff::civil::Time::midnight(),
+    );
+    let first_date = local_date.saturating_sub(is_midnight.into());
+    let offset_ms = end_ms - (i64::from(first_date) + 1) * DAY_MS;
+    Ok(Cutover { first_date, offset_ms: offset_ms.try_into()? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cutover_ends_the_day_of_its_local_date() {
+        const HOUR_MS: i32 = 3_600_000;
+        for (text, date, offset_ms) in [
+            ("2027-01-04T18:00:00+01:00", "2027-01-04", -7 * HOUR_MS),
+            ("2027-01-04T19:01:00-05:00", "2027-01-04", 60_000),
+            ("2027-01-05T00:00:00Z", "2027-01-04", 0),
+            ("2027-01-05T00:00:00+09:00", "2027-01-04", -9 * HOUR_MS),
+        ] {
+            let first_date = parse_date(date).unwrap();
+            assert_eq!(parse_cutover(text).unwrap(), Cutover { first_date, offset_ms }, "{text}");
+        }
+        assert!(parse_cutover("2027-01-04T18:00:00").is_err());
+    }
+}

@@ -1,0 +1,57 @@
+use std::time::UNIX_EPOCH;
+
+use pelham_iso20022::format_time;
+
+use super::*;
+use crate::list_texts;
+
+#[test]
+fn a_closed_day_has_certified_totals_and_a_numbered_statement_in_pages() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    // A slow machine may apply the change only after the first choice of its time.
+    let mut delays_ms = (1..).map(|attempt| 8000 * attempt);
+    wait_until("the cut-over is set", || {
+        let end_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + delays_ms.next().unwrap();
+        let arguments = format!("cutover set --end {}", format_time(end_ms));
+        (cluster.run_as(OPERATOR, &arguments).exit_code == Some(0)).then_some(())
+    });
+    let transfers = ["A", "B", "C"].map(|id| build_transfer(id, 1, "10"));
+    let results =
+        connector.post_body("/v1/batches", json!({ "transfers": transfers })).expect_json(200);
+    let date = results["results"][0]["transfer"]["business_date"].as_str().unwrap();
+    let get_statement = |query: &str| connector.get_path(&format!("/v1/statement?{query}"));
+    let report = get_statement("date=today&format=camt052").expect_text(200);
+    assert!(validate_schema(&report).contains("<Cd>ITBD</Cd>"), "{report}");
+
+    let totals = wait_until("the day is closed", || {
+        let response = get_statement(&format!("date={date}&entries=false"));
+        (response.status == 200).then(|| response.expect_json(200))
+    });
+    assert_eq!(totals["sequence_number"], 1);
+    let euros = &totals["totals"][0];
+    assert_eq!((&euros["debit_count"], &euros["debit_sum"]), (&json!(3), &json!("30.00")));
+    assert_eq!(euros["closing_balance"], "999970.00");
+    let events = wait_for_items(&connector, "events=true&direction=incoming", 1);
+    assert_eq!([&events[0]["event"], &events[0]["business_date"]], ["day_totals", date]);
+
+    let (mut pages, mut cursor) = (Vec::new(), Some(String::new()));
+    while let Some(query) = cursor {
+        let response = get_statement(&format!("date={date}&format=camt053&limit=2{query}"));
+        cursor =
+            response.headers.get("next-cursor").map(|x| format!("&cursor={}", x.to_str().unwrap()));
+        pages.push(response.expect_text(200));
+    }
+    for (index, page) in pages.iter().enumerate() {
+        assert_eq!(list_texts(validate_schema(page), "PgNb")[0], (index + 1).to_string());
+        assert_eq!(list_texts(page, "LastPgInd")[0], (index + 1 == pages.len()).to_string());
+        assert_eq!(list_texts(page, "ElctrncSeqNb")[0], "1");
+    }
+    let debits = pages.iter().flat_map(|page| list_texts(page, "Ntry/CdtDbtInd"));
+    assert_eq!(debits.filter(|indicator| indicator == "DBIT").count(), 3);
+    let statement = cluster
+        .run_as(1, &format!("statement --date {date} --totals --format camt053"))
+        .expect_exit(0);
+    validate_schema(&statement.stdout);
+    cluster.run_as(OPERATOR, &format!("statement --date {date} --totals --json")).expect_json(0);
+}

@@ -1,0 +1,76 @@
+use super::*;
+use crate::{
+    examples::{build_message, combine_messages},
+    files::write_files,
+};
+
+const LINK: &str = include_str!("../../../../../examples/messages/link.json");
+
+fn submit_link(connector: &TestConnector, query: &str, link: &str) -> String {
+    let results =
+        connector.post_body(&format!("/v1/links?{query}"), link).expect_json(200)["results"].take();
+    list_fields(results.as_array().unwrap(), "outcome").join(" ")
+}
+
+#[test]
+fn a_currency_trade_settles_with_its_last_leg_or_not_at_all() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let unfunded = LINK.replace("FX-1", "FX-2").replace("1085.00", "9000000");
+    write_files(&cluster, &[("link.json", LINK), ("unfunded.json", &unfunded)]);
+    for link in [LINK, &unfunded] {
+        assert_eq!(submit_link(&connector, "wait=false", link), "reserved");
+    }
+    wait_for_position(&cluster, 0, ["1000000.00", "2000.00"]);
+    assert_eq!(cluster.run_as(1, "link link.json --json").expect_json(0)["outcome"], "settled");
+    assert_eq!(
+        cluster.run_as(1, "link unfunded.json --json").expect_json(1)["outcome"],
+        "insufficient_funds"
+    );
+    assert_eq!(submit_link(&connector, "", LINK), "settled");
+    assert_eq!(submit_link(&connector, "", &unfunded), "linked_failed");
+    wait_for_position(&cluster, 0, ["999000.00", "0.00"]);
+}
+
+#[test]
+fn linked_transactions_of_one_debtor_fail_together() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let build_pair = |index, amount| {
+        let second = build_message(index + 1, "TxId UETR").replace("125.50", amount);
+        combine_messages([build_message(index, "TxId UETR"), second])
+    };
+    for _ in 0..2 {
+        assert_eq!(
+            submit_message(&connector, "linked=true", &build_pair(1, "999999")),
+            "RJCT RJCT ED05 AM04"
+        );
+        assert_eq!(submit_message(&connector, "linked=true", &build_pair(3, "74.50")), "ACSC ACSC");
+    }
+    assert_eq!(
+        submit_message(&connector, "linked=true", &build_pair(5, "0.001")),
+        "RJCT RJCT ED05 CH20"
+    );
+    let legs = json!({ "legs": [build_transfer("A", 1, "300"), build_transfer("B", 2, "500")] });
+    assert_eq!(submit_link(&connector, "", &legs.to_string()), "settled settled");
+    wait_for_position(&cluster, 0, ["999000.00", "0.00"]);
+}
+
+#[test]
+fn a_message_is_one_leg_of_a_link_with_another_debtor() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let link = LINK.replace("FX-1-EUR", crate::UETR).replace("1000.00", "125.50");
+    let request =
+        add_fields(serde_json::from_str(&link).unwrap(), json!({ "xml": crate::PACS008 }));
+    assert_eq!(
+        connector.post_body("/v1/messages?wait=false", &request).expect_json(200)["group_status"],
+        "ACSP"
+    );
+    write_files(&cluster, &[("link.json", &link)]);
+    cluster.run_as(1, "link link.json").expect_exit(0);
+    assert_eq!(
+        connector.post_body("/v1/messages", &request).expect_json(200)["group_status"],
+        "ACSC"
+    );
+}

@@ -1,0 +1,195 @@
+use std::thread;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+
+use super::*;
+use crate::{
+    PACS008, UETR,
+    examples::{PACS028, build_message, build_return, replace_element},
+    list_texts,
+    lost_keys::replace_lost_key,
+};
+
+const REJECTION: &str = include_str!("../../../../../examples/messages/pacs002.xml");
+
+fn build_acceptance() -> String {
+    replace_element(&REJECTION.replace("RJCT", "ACCP"), "StsRsnInf", "")
+}
+
+#[test]
+fn both_banks_get_the_creditors_rejection_of_an_instant_payment() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let instrument = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt";
+    let message = PACS008.replace("<IntrBkSttlmAmt", instrument);
+    thread::scope(|scope| {
+        let payment = scope.spawn(|| submit_message(&debtor, LONG_TIMEOUT, &message));
+        let item = &wait_for_items(&creditor, "open=true&payloads=true", 1)[0];
+        assert_eq!([&item["outcome"], &item["uetr"]], ["reserved", UETR]);
+        let payload = BASE64_STANDARD.decode(item["payload_base64"].as_str().unwrap()).unwrap();
+        assert_eq!(list_texts(str::from_utf8(&payload).unwrap(), "UETR"), [UETR]);
+        wait_for_position(&cluster, 0, ["1000000.00", "125.50"]);
+        assert_eq!(submit_message(&debtor, "", PACS028), "ACSP RESERVED");
+        assert_eq!(submit_message(&debtor, "", REJECTION), "AG01");
+        assert_eq!(submit_message(&creditor, "", REJECTION), "RJCT AC04");
+        assert_eq!(payment.join().unwrap(), "RJCT AC04");
+    });
+    assert_eq!(submit_message(&creditor, "", &build_acceptance()), "RJCT AC04");
+    assert_eq!(submit_message(&debtor, "", &message), "RJCT AC04");
+    assert_eq!(submit_message(&debtor, "", PACS028), "RJCT AC04");
+    wait_for_position(&cluster, 0, ["1000000.00", "0.00"]);
+    for (connector, direction) in [(&debtor, "outgoing"), (&creditor, "incoming")] {
+        let items = wait_for_items(
+            connector,
+            &format!("open=true&documents=true&direction={direction}"),
+            2,
+        );
+        let reports = list_fields(&items, "status_report").into_iter().map(validate_schema);
+        assert_eq!(Vec::from_iter(reports.map(summarize_report)), ["ACSP RESERVED", "RJCT AC04"]);
+        assert_eq!(list_fields(&items, "notification"), ["-", "-"]);
+    }
+}
+
+#[test]
+fn a_reservation_outlasts_both_connectors_and_is_booked_once() {
+    let cluster = TestCluster::start();
+    let query = format!("mode=two_phase&{LONG_TIMEOUT}");
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    assert_eq!(submit_message(&debtor, &format!("{query}&wait=false"), PACS008), "ACSP RESERVED");
+    let cursor = wait_for_items(&creditor, "open=true", 1)[0]["next_cursor"].take();
+    assert_eq!(submit_message(&creditor, "", &build_return("R-1", "1")), "RJCT AG09");
+    drop((debtor, creditor));
+
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    for _ in 0..2 {
+        assert_eq!(submit_message(&creditor, "", &build_acceptance()), "ACSC");
+        assert_eq!(submit_message(&debtor, &query, PACS008), "ACSC");
+    }
+    let path =
+        format!("/v1/transfers?payloads=true&documents=true&cursor={}", cursor.as_str().unwrap());
+    let credit = wait_until("the credit is streamed", || {
+        creditor.get_path(&path).expect_json(200)["transfers"].get(0).cloned()
+    });
+    assert_eq!([&credit["outcome"], &credit["uetr"]], ["settled", UETR]);
+    assert!(credit["payload_base64"].is_string(), "{credit}");
+    let notification = validate_schema(credit["notification"].as_str().unwrap());
+    assert_eq!(list_texts(notification, "Ntry/CdtDbtInd"), ["CRDT"]);
+    let statement = creditor.get_path("/v1/statement?format=camt053").expect_text(200);
+    assert_eq!(list_texts(validate_schema(&statement), "UETR"), [UETR]);
+    assert_eq!(submit_message(&creditor, "", &build_return("R-2", "25.50")), "ACSC");
+    wait_for_position(&cluster, 0, ["999900.00", "0.00"]);
+}
+
+#[test]
+fn an_unanswered_payment_ends_at_its_deadline() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    assert_eq!(submit_message(&debtor, "mode=two_phase&timeout_ms=4000", PACS008), "RJCT AB05");
+    assert_eq!(submit_message(&creditor, "", &build_acceptance()), "RJCT TM01");
+    let items = wait_for_items(&creditor, "open=true", 2);
+    assert_eq!(list_fields(&items, "outcome"), ["reserved", "expired"]);
+    wait_for_position(&cluster, 0, ["1000000.00", "0.00"]);
+    let unknown = build_acceptance().replace(UETR, "00000009-9d0e-4a77-8c35-51e2a4b7d908");
+    assert_eq!(submit_message(&creditor, "", &unknown), "PDNG");
+}
+
+#[test]
+fn json_never_shows_a_reservation_as_paid_or_unknown() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let terms = json!({ "mode": "two_phase", "timeout_ms": 600_000 });
+    let [first, second] =
+        ["A", "B"].map(|id| add_fields(build_transfer(id, 1, "10"), terms.clone()));
+    for transfer in [&first, &second, &first] {
+        let result = debtor.post_body("/v1/transfers?wait=false", transfer).expect_json(202);
+        assert_eq!(
+            (&result["outcome"], &result["already_settled"]),
+            (&json!("reserved"), &json!(false))
+        );
+    }
+    assert!(debtor.get_path("/v1/transfers/A").text.contains(r#""outcome":"reserved""#));
+    assert_eq!(
+        debtor.post_body("/v1/transfers/A/cancel", "").expect_json(409)["outcome"],
+        "reserved"
+    );
+    assert_eq!(cluster.run_as(0, "lookup A --json").expect_json(4)["outcome"], "reserved");
+    wait_for_items(&creditor, "open=true", 2);
+
+    let answers = json!({ "answers": [
+        { "debtor": 0, "id": "A", "answer": "accept" },
+        { "debtor": "BKAAZZ00", "id": "B", "answer": "reject", "reason": "AC01" },
+        { "debtor": 0, "id": "C", "answer": "accept" },
+    ]});
+    let results = creditor.post_body("/v1/answers", answers).expect_json(200)["results"].take();
+    assert_eq!(
+        list_fields(results.as_array().unwrap(), "outcome"),
+        ["settled", "rejected", "not_found"]
+    );
+    assert_eq!(debtor.post_body("/v1/transfers", first).expect_json(200)["outcome"], "settled");
+    let result = debtor.post_body("/v1/transfers", second).expect_json(422);
+    assert_eq!(result["transfer"]["rejection_reason"], "AC01");
+    assert_eq!(list_fields(&wait_for_items(&creditor, "", 1), "outcome"), ["settled"]);
+}
+
+#[test]
+fn commands_reserve_answer_and_prove_a_payment() {
+    let cluster = TestCluster::start();
+    let transfer =
+        "transfer --to 1 --amount 7 --currency EUR --mode two-phase --timeout-ms 600000 --json";
+    for id in ["A", "B"] {
+        let result =
+            cluster.run_as(0, &format!("{transfer} --id {id} --no-wait --receipt {id}.json"));
+        assert_eq!(result.expect_json(4)["outcome"], "reserved");
+    }
+    wait_for_position(&cluster, 0, ["1000000.00", "14.00"]);
+    assert_eq!(
+        cluster.run_as(1, "accept A --debtor 0 --receipt final.json --json").expect_json(0)["outcome"],
+        "settled"
+    );
+    assert_eq!(
+        cluster.run_as(1, "reject B --debtor 0 --reason AC04 --json").expect_json(0)["outcome"],
+        "rejected"
+    );
+    assert_eq!(
+        cluster.run_as(1, "accept B --debtor 0 --json").expect_json(1)["outcome"],
+        "rejected"
+    );
+    assert_eq!(
+        cluster.run_as(0, &format!("{transfer} --id A")).expect_json(0)["outcome"],
+        "settled"
+    );
+    assert_eq!(cluster.run_as(0, "lookup B --json").expect_json(1)["rejection_reason"], "AC04");
+    let verify_receipt =
+        |name| cluster.run_command(&format!("verify {name} --genesis cluster/genesis.json --json"));
+    assert_eq!(verify_receipt("A.json").expect_json(4)["outcome"], "reserved");
+    assert_eq!(verify_receipt("final.json").expect_json(0)["outcome"], "settled");
+    wait_for_position(&cluster, 1, ["1000007.00", "0.00"]);
+}
+
+#[test]
+fn a_creditor_that_requires_acceptance_gets_no_payment_without_it() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let acceptance = json!({ "control": "acceptance", "timeout_ms": 600_000 });
+    assert_eq!(
+        creditor.post_body("/v1/controls", acceptance).expect_json(200)["acceptance_timeout_ms"],
+        600_000
+    );
+    assert_eq!(submit_message(&debtor, "wait=false", PACS008), "ACSP RESERVED");
+    creditor.post_body("/v1/controls", json!({ "control": "sign_off" })).expect_json(200);
+    assert_eq!(submit_message(&debtor, "", &build_message(1, "UETR")), "RJCT AB08");
+    assert_eq!(submit_message(&creditor, "", &build_acceptance()), "ACSC");
+    assert_eq!(submit_message(&debtor, "", PACS008), "ACSC");
+}
+
+#[test]
+fn a_connector_rejects_a_payload_that_it_cannot_read() {
+    let cluster = TestCluster::start();
+    let debtor = TestConnector::start(&cluster, 0, "");
+    let query = format!("mode=two_phase&{LONG_TIMEOUT}");
+    assert_eq!(submit_message(&debtor, &format!("{query}&wait=false"), PACS008), "ACSP RESERVED");
+    let creditor = replace_lost_key(&cluster, 1);
+    let items = wait_for_items(&creditor, "open=true&payloads=true", 2);
+    assert_eq!(list_fields(&items, "outcome"), ["reserved", "rejected"]);
+    assert_eq!(submit_message(&debtor, &query, PACS008), "RJCT AB09");
+}

@@ -1,0 +1,227 @@
+//! Funding: a member's request, and the operator's order with the other operators' approvals.
+//!
+//! A connector keeps no state, so a proposal travels in the response to the next operator's connector.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    extract::{Request, State},
+    http::StatusCode,
+};
+use pelham_client::TransferResult;
+use pelham_iso20022::{Funding, parse_positive_amount};
+use pelham_payments::{
+    Ledger, check_timeout,
+    open_payments::{build_funding_request, find_payment, submit_funding},
+    settlement::is_already_settled,
+};
+use pelham_types::{
+    Action, Approval, Configuration, Kind, OPERATOR, ProposedAction, TransferId,
+    input::{Notation, parse_transfer_id},
+};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use super::{
+    Service,
+    error::ApiError,
+    extract::{MemberName, parse_json},
+    submit::select_status_code,
+    views::ResultView,
+};
+
+/// The time for which a proposal is valid.
+const PROPOSAL_LIFETIME_MS: u64 = 3_600_000;
+/// How far the proposer's clock may be ahead of an approver's.
+const MAX_CLOCK_SKEW_MS: u64 = 600_000;
+
+/// The operator's order, or a member's request, to change a balance.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object with id, direction, amount and currency")]
+struct FundingRequest {
+    /// The reference of the deposit or withdrawal, or a UUID. Use the same one for every retry.
+    id: String,
+    direction: FundingDirection,
+    /// Major units as a decimal string, above zero.
+    #[schema(example = "5000000.00")]
+    amount: String,
+    #[schema(example = "EUR")]
+    currency: String,
+    /// Only for the operator: a BIC, a clearing id or a member index.
+    #[schema(value_type = Option<String>)]
+    member: Option<MemberName>,
+    /// Only for a member: the time for the operator's answer. The default is an hour.
+    timeout_ms: Option<u32>,
+}
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum FundingDirection {
+    Fund = 1,
+    Defund = -1,
+}
+
+/// Fund or defund a member as the operator, or ask the operator for that as a member
+#[utoipa::path(
+    post, path = "/v1/funding", tag = "submit", request_body = FundingRequest,
+    responses(
+        (status = 200, description = "Settled, now or earlier", body = ResultView),
+        (status = 202, description = "`reserved` until the operator answers, or `needs_approval`", body = ResultView),
+        (status = 409, description = "The id belongs to another transfer", body = ResultView),
+        (status = 422, description = "Rejected, for good", body = ResultView),
+        (status = 503, description = "No validator answered; this request sent nothing", body = ApiError),
+        (status = 504, description = "Outcome unknown; send it again", body = ResultView),
+    )
+)]
+pub(super) async fn submit_funding_request(
+    State(service): State<Arc<Service>>,
+    request: Request,
+) -> Result<(StatusCode, Json<ResultView>), ApiError> {
+    let (body, _permit) = service.admission.read_body(request).await?;
+    let request: FundingRequest = parse_json(&body).map_err(ApiError::from_invalid_request)?;
+    let parse_funding = |configuration: &Configuration| {
+        request.parse_funding(&service, configuration).map_err(ApiError::from_invalid_request)
+    };
+    let (id, funding) = service.check_configuration(parse_funding).await?;
+    if needs_approvals(&service) {
+        let Funding { member, currency, amount } = funding;
+        let action = Action::Fund { member, currency: currency.code, amount };
+        return Ok((
+            StatusCode::ACCEPTED,
+            Json(propose_action(&service, request.id, action).await?),
+        ));
+    }
+    let submission = service.settler.begin_submission();
+    let result = match submission.get_member() {
+        OPERATOR => submit_funding(&submission, &request.id, funding).await,
+        _ => {
+            submission.submit_transfer(build_funding_request(id, funding, request.timeout_ms)).await
+        }
+    };
+    Ok(build_response(&service, id, &result))
+}
+
+/// Approve another operator's `proposal` of funding or of an answer, and submit it if that suffices
+#[utoipa::path(
+    post, path = "/v1/approvals", tag = "submit", request_body = Object,
+    responses(
+        (status = 200, description = "Settled, now or earlier", body = ResultView),
+        (status = 202, description = "`needs_approval`, with the proposal for the next operator", body = ResultView),
+        (status = 409, description = "The id belongs to another transfer", body = ResultView),
+        (status = 422, description = "Rejected, for good", body = ResultView),
+        (status = 503, description = "No validator answered; this request sent nothing", body = ApiError),
+        (status = 504, description = "Outcome unknown; send it again", body = ResultView),
+    )
+)]
+pub(super) async fn approve_proposal(
+    State(service): State<Arc<Service>>,
+    request: Request,
+) -> Result<(StatusCode, Json<ResultView>), ApiError> {
+    let (body, _permit) = service.admission.read_body(request).await?;
+    let mut proposal: ProposedAction = parse_json(&body).map_err(ApiError::from_invalid_request)?;
+    let (client, instruction) = (&service.client, proposal.to_instruction());
+    let payment_key = match (&proposal.action, instruction.kind) {
+        _ if client.get_member() != OPERATOR => return Err(refuse("only an operator approves")),
+        (Action::Fund { .. }, _) => None,
+        (Action::Answer(_), Kind::Accept { payment_id, .. } | Kind::Reject { payment_id, .. }) => {
+            Some((instruction.creditor, payment_id))
+        }
+        _ => {
+            return Err(refuse(
+                "the connector approves only funding and answers; use `pelham approve`",
+            ));
+        }
+    };
+    if proposal.expires_at_ms
+        > client.read_network_time_ms().await? + PROPOSAL_LIFETIME_MS + MAX_CLOCK_SKEW_MS
+    {
+        return Err(refuse("the proposal is valid for more than an hour; use `pelham approve`"));
+    }
+    let configuration = service.check_configuration(|known| Ok(known.clone())).await?;
+    let approval_count = proposal.approvals.len();
+    proposal.retain_valid_approvals(&client.get_network().id, &configuration);
+    if proposal.approvals.len() < approval_count {
+        return Err(refuse(
+            "an approval is not a current operator key's signature on this content",
+        ));
+    }
+    add_approval(&service, &mut proposal).await?;
+    if proposal.approvals.len() < configuration.operator_threshold.into() {
+        return Ok((StatusCode::ACCEPTED, Json(ResultView::from_proposal(proposal))));
+    }
+    let result = client.submit_action(&proposal).await;
+    let (Some((debtor, id)), Some(_)) = (payment_key, result.get_entry()) else {
+        return Ok(build_response(&service, instruction.id, &result));
+    };
+    let submission = service.settler.begin_submission();
+    let completion = match find_payment(&submission, debtor, id).await {
+        Ok(Some(first)) => submission.wait_for_completion(&first, 0).await.ok(),
+        _ => None,
+    };
+    Ok(build_response(
+        &service,
+        id,
+        &completion.map_or(TransferResult::Unknown, TransferResult::Certified),
+    ))
+}
+
+/// Returns whether the connector's signature alone moves no money.
+pub(super) fn needs_approvals(service: &Service) -> bool {
+    service.client.get_member() == OPERATOR && service.get_configuration().operator_threshold > 1
+}
+
+/// Returns `action` with this operator's approval.
+pub(super) async fn propose_action(
+    service: &Service,
+    reference: String,
+    action: Action,
+) -> Result<ResultView, ApiError> {
+    let expires_at_ms = service.client.get_time_ms() + PROPOSAL_LIFETIME_MS;
+    let mut proposal = ProposedAction { reference, expires_at_ms, action, approvals: Vec::new() };
+    add_approval(service, &mut proposal).await.map(|()| ResultView::from_proposal(proposal))
+}
+
+async fn add_approval(service: &Service, proposal: &mut ProposedAction) -> Result<(), ApiError> {
+    let signer = service.client.get_signer();
+    let signature =
+        signer.sign_digest(&proposal.compute_digest(&service.client.get_network().id)).await;
+    let signature = signature.map_err(|error| ApiError::from_unavailable(error.to_string()))?;
+    proposal.insert_approval(Approval { key: signer.get_public_key(), signature });
+    Ok(())
+}
+
+fn build_response(
+    service: &Service,
+    id: TransferId,
+    result: &TransferResult,
+) -> (StatusCode, Json<ResultView>) {
+    let view = ResultView::new(&service.client, id, result, is_already_settled(result), false);
+    (select_status_code(result), Json(view))
+}
+
+fn refuse(message: &str) -> ApiError {
+    ApiError::from_invalid_request(message)
+}
+
+impl FundingRequest {
+    fn parse_funding(
+        &self,
+        service: &Service,
+        configuration: &Configuration,
+    ) -> Result<(TransferId, Funding), String> {
+        let member = match (service.client.get_member(), &self.member, self.timeout_ms) {
+            (OPERATOR, Some(name), None) => name.find_member(configuration, "member")?,
+            (OPERATOR, ..) => {
+                return Err("the operator's order has a member, and no timeout_ms".into());
+            }
+            (member, None, timeout_ms) => check_timeout(timeout_ms).map(|()| member)?,
+            _ => return Err("a member asks only for its own account; omit member".into()),
+        };
+        let (currency, amount) =
+            parse_positive_amount(configuration, &self.currency, &self.amount, Notation::Plain)
+                .map_err(|rejection| rejection.detail)?;
+        let id = parse_transfer_id(&self.id).map_err(|error| error.to_string())?;
+        Ok((id, Funding { member, currency, amount: self.direction as i64 * amount }))
+    }
+}

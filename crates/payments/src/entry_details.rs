@@ -1,0 +1,109 @@
+//! The fields that JSON has for an entry beyond those of an immediate payment.
+
+use std::fmt;
+
+use pelham_iso20022::{format_date, format_ledger_reference, format_time};
+use pelham_types::{Configuration, Control, Digest, Entry, Kind, ReasonCode, TransferId};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// What an entry states about its payment's mode and state, or about another event.
+#[derive(Default, Serialize, ToSchema)]
+pub struct EntryDetails {
+    /// Of an entry that is no payment: `accept`, `reject`, `cancel`, `control`, `balance_low`,
+    /// `balance_restored`, `day_totals` or `day_end`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub event: Option<&'static str>,
+    /// The payment that an `accept`, `reject` or `cancel` is about.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<uuid::Uuid>)]
+    payment_id: Option<TransferId>,
+    /// The time after which a `reserved` or `queued` payment ends unpaid, if its debtor has set it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(format = DateTime)]
+    deadline: Option<String>,
+    /// `urgent` or `normal`, in the mode `queued`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    priority: Option<&'static str>,
+    /// Equal for all legs of a link. A `reserved` leg needs no answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    link: Option<Digest>,
+    /// In a deferred payment's final entry: `HEIGHT-POSITION` of its `reserved` or `queued` one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_entry: Option<String>,
+    /// The creditor's ISO 20022 code, with the outcome `rejected`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, example = "AC04")]
+    rejection_reason: Option<ReasonCode>,
+    /// The setting of a `control`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    control: Option<Control>,
+    /// Present if the network has a cut-over. That of `day_totals` and `day_end` is the closed day.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(format = Date)]
+    business_date: Option<String>,
+}
+
+impl EntryDetails {
+    /// Describes `entry`, whose block has the time `time_ms`.
+    pub fn new(configuration: &Configuration, entry: &Entry, time_ms: u64) -> Self {
+        let mut details = Self::default();
+        let mut business_date = find_business_date(configuration, time_ms);
+        match entry.instruction.kind {
+            Kind::Reservation { deadline_ms } => details.deadline = Some(format_time(deadline_ms)),
+            Kind::QueuedTransfer { deadline_ms, is_urgent } => {
+                details.deadline = Some(format_time(deadline_ms));
+                details.priority = Some(if is_urgent { "urgent" } else { "normal" });
+            }
+            Kind::LinkedTransfer { link } => details.link = Some(link.digest),
+            Kind::LinkedReservation { deadline_ms, link, .. } => {
+                (details.deadline, details.link) =
+                    (Some(format_time(deadline_ms)), Some(link.digest));
+            }
+            Kind::Completion { first_entry, reason_code } => {
+                details.first_entry = Some(format_ledger_reference(first_entry));
+                details.rejection_reason = reason_code;
+            }
+            Kind::Accept { payment_id, .. } => details.set_answer("accept", payment_id),
+            Kind::Reject { payment_id, .. } => details.set_answer("reject", payment_id),
+            Kind::Cancel { payment_id, .. } => details.set_answer("cancel", payment_id),
+            Kind::SetControl { control } => {
+                (details.event, details.control) = (Some("control"), Some(control));
+            }
+            Kind::BalanceAlert { is_low } => {
+                details.event = Some(if is_low { "balance_low" } else { "balance_restored" });
+            }
+            Kind::DayTotals { business_date: date, .. } => {
+                (details.event, business_date) = (Some("day_totals"), Some(date));
+            }
+            Kind::DayEnd { business_date: date, .. } => {
+                (details.event, business_date) = (Some("day_end"), Some(date));
+            }
+            _ => {}
+        }
+        Self { business_date: business_date.map(format_date), ..details }
+    }
+
+    fn set_answer(&mut self, event: &'static str, payment_id: TransferId) {
+        (self.event, self.payment_id) = (Some(event), Some(payment_id));
+    }
+}
+
+/// Returns the business date at ledger time `time_ms`, if the network has a cut-over.
+pub fn find_business_date(configuration: &Configuration, time_ms: u64) -> Option<u32> {
+    (!configuration.cutovers.is_empty()).then(|| configuration.get_business_date(time_ms))
+}
+
+/// Lists the present fields but `event`, each after a comma.
+impl fmt::Display for EntryDetails {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let fields = serde_json::to_value(self).map_err(|_| fmt::Error)?;
+        let mut fields = fields.as_object().into_iter().flatten().filter(|x| x.0 != "event");
+        fields.try_for_each(|(name, value)| {
+            let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+            write!(formatter, ", {} {text}", name.replace('_', " "))
+        })
+    }
+}
