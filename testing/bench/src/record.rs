@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A name and a format version.
-const FILE_HEADER: &[u8] = b"pelham-bench result 4\n";
+const FILE_HEADER: &[u8] = b"pelham-bench result 5\n";
 
 /// What the records of one run have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

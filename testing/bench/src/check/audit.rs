@@ -9,8 +9,8 @@ use pelham_types::{
 
 use super::{Tallies, Violations, is_junk, model::LedgerModel};
 use crate::{
-    load::{Answer, Verdict},
-    workload::{OpeningBalance, Workload},
+    load::{Answer, Completion, Verdict},
+    workload::{Decision, OpeningBalance, Workload},
 };
 
 /// What an audit needs to know in advance.
@@ -38,8 +38,9 @@ pub struct AuditSetup<'a> {
 pub struct Audit<'a> {
     setup: AuditSetup<'a>,
     model: LedgerModel,
-    /// The certified answers not yet compared, with their submission indexes, in ledger order.
+    /// The first and final receipts not yet compared, with their submission indexes, in ledger order.
     receipts: Peekable<vec::IntoIter<(Cursor, u32)>>,
+    /// The transfers that lack a receipt for their final outcome.
     unanswered_ids: HashSet<(AccountId, TransferId)>,
     unfunded_balances: Vec<OpeningBalance>,
     height: Height,
@@ -53,9 +54,9 @@ impl<'a> Audit<'a> {
     pub fn new(setup: AuditSetup<'a>) -> Self {
         let (mut receipts, mut unanswered_ids) = (Vec::new(), HashSet::new());
         for (index, answer) in setup.answers.iter().enumerate() {
-            if let Some(cursor) = answer.get_cursor() {
-                receipts.push((cursor, index as u32));
-            } else {
+            let cursors = [answer.get_cursor(), answer.completion.map(|x| x.cursor)];
+            receipts.extend(cursors.into_iter().flatten().map(|cursor| (cursor, index as u32)));
+            if answer.get_final_receipt().is_none() {
                 let submission = setup.workload.get_submission(index);
                 unanswered_ids.insert((submission.debtor, submission.id));
             }
@@ -92,8 +93,12 @@ impl<'a> Audit<'a> {
         }
         (self.height, self.time_ms) = (height, header.time_ms);
         self.header_digest = header.compute_digest(&self.setup.network_id);
+        self.model.start_block(self.time_ms, self.time_ms > self.setup.earliest_expiry_ms);
         for (position, entry) in (0..).zip(entries) {
             self.check_entry(Cursor { height, position }, entry);
+        }
+        for error in self.model.finish_block(height) {
+            self.add_violation(format!("at height {height}, {error}"));
         }
         let balances = self.model.get_balances().iter().map(Vec::as_slice);
         if CertifiedBalances::compute_root(balances, state_digest) != header.balances_root {
@@ -124,8 +129,7 @@ impl<'a> Audit<'a> {
         if self.setup.operation_heights.extract_if(.., is_expected).next().is_some() {
             return;
         }
-        let may_be_expired = self.time_ms > self.setup.earliest_expiry_ms;
-        if let Err(expected) = self.model.apply_entry(entry, may_be_expired) {
+        if let Err(expected) = self.model.apply_entry(cursor, entry) {
             self.add_violation(format!("{entry:?} at {cursor:?}: the model expects {expected:?}"));
         }
         let has_receipt = self.compare_receipts(cursor, entry);
@@ -133,6 +137,7 @@ impl<'a> Audit<'a> {
         let is_submitted = if *debtor == OPERATOR {
             self.remove_funding(entry)
         } else if is_junk(*debtor, instruction.amount, self.setup.honest_count)
+            || matches!(instruction.kind, Kind::Accept { .. } | Kind::Reject { .. })
             || (self.setup.has_connectors
                 && matches!(instruction.kind, Kind::Key { .. } | Kind::Marker { .. }))
         {
@@ -156,8 +161,12 @@ impl<'a> Audit<'a> {
         let mut has_receipt = false;
         while let Some((_, index)) = self.receipts.next_if(|(next, _)| *next == cursor) {
             has_receipt = true;
+            let Answer { verdict, completion, .. } = self.setup.answers[index as usize];
+            if let Some(completion) = completion.filter(|completion| completion.cursor == cursor) {
+                self.compare_completion(index as usize, completion, entry);
+                continue;
+            }
             let submission = self.setup.workload.get_submission(index as usize);
-            let verdict = self.setup.answers[index as usize].verdict;
             let expected = if submission.matches_fields(&entry.instruction) {
                 Verdict::Certified(entry.outcome)
             } else {
@@ -173,6 +182,31 @@ impl<'a> Audit<'a> {
             }
         }
         has_receipt
+    }
+
+    /// Compares the final receipt of submission `index` with `entry`, and with the creditor's decision.
+    fn compare_completion(&mut self, index: usize, completion: Completion, entry: &Entry) {
+        let Completion { cursor, outcome, .. } = completion;
+        let workload = self.setup.workload;
+        let submission = workload.get_submission(workload.get_first_index(index));
+        let is_own = matches!(entry.instruction.kind, Kind::Completion { first_entry, .. }
+            if Some(first_entry) == self.setup.answers[index].get_cursor());
+        if !is_own || entry.outcome != outcome {
+            self.add_violation(format!(
+                "the client got the final outcome {outcome:?} at {cursor:?} for {submission:?}, \
+                 but the ledger has {entry:?}"
+            ));
+        }
+        let decision = match outcome {
+            Outcome::Settled => Decision::Accept,
+            Outcome::Rejected => Decision::Reject,
+            _ => submission.terms.decision,
+        };
+        if submission.terms.needs_decision() && decision != submission.terms.decision {
+            self.add_violation(format!(
+                "{submission:?} is {outcome:?} against its creditor's answer"
+            ));
+        }
     }
 
     /// Returns whether `entry` funds an opening balance that was not funded before.

@@ -69,7 +69,7 @@ impl Checker<'_> {
                 self.deployment.honest.len(),
             ));
         }
-        let answered_height = self.answers.iter().map(|answer| answer.height).max().unwrap_or(0);
+        let answered_height = self.answers.iter().map(Answer::get_last_height).max().unwrap_or(0);
         let newest = self.reader.get_header(None, ReadOptions::default()).await;
         let last_height = newest.map_or(0, |proof| proof.header.height).max(answered_height);
         let mut current = self.compare_headers(validators, last_height, findings).await;
@@ -401,6 +401,7 @@ mod tests {
             amount: 1,
             currency: CurrencyCode(*b"EUR"),
             payload_bytes: 8,
+            terms: Default::default(),
         };
         let answer =
             Answer { height: 3, verdict: Verdict::Certified(Outcome::Settled), ..Answer::UNKNOWN };

@@ -11,7 +11,7 @@ use pelham_types::{AccountId, Digest, Height, Instruction, Outcome, client_proto
 
 use super::{Violations, is_junk, truncate_digest};
 use crate::{
-    load::{Answer, Verdict},
+    load::{Answer, Completion, Verdict},
     workload::{Submission, Workload},
 };
 
@@ -48,6 +48,10 @@ impl Tallies {
                 };
                 if !is_junk(debtor, amount, honest_count) {
                     tallies.add_entry(cursor, debtor, &instruction, outcome);
+                    if let Some(Completion { cursor, outcome, .. }) = answer.completion {
+                        let instruction = Instruction { payload_length: 0, ..instruction };
+                        tallies.add_entry(cursor, debtor, &instruction, outcome);
+                    }
                 }
             }
         }

@@ -28,6 +28,17 @@ pub struct Answer {
     pub height: Height,
     pub position: u32,
     pub verdict: Verdict,
+    /// Only of a reserved or queued payment.
+    pub completion: Option<Completion>,
+}
+
+/// The receipt of a payment's final outcome.
+#[derive(Clone, Copy, Debug)]
+pub struct Completion {
+    /// When the client had verified it, from the start of the load.
+    pub answered_at_us: u64,
+    pub cursor: Cursor,
+    pub outcome: Outcome,
 }
 
 #[derive(Serialize)]
@@ -42,6 +53,10 @@ struct OutcomeRow {
     height: Option<Height>,
     position: Option<u32>,
     outcome: &'static str,
+    final_at_us: Option<u64>,
+    final_height: Option<Height>,
+    final_position: Option<u32>,
+    final_outcome: &'static str,
 }
 
 impl Verdict {
@@ -61,12 +76,31 @@ impl Answer {
         height: 0,
         position: 0,
         verdict: Verdict::Unknown,
+        completion: None,
     };
 
     /// Returns the receipt's location, if there is a receipt.
     pub fn get_cursor(&self) -> Option<Cursor> {
         let Self { height, position, verdict, .. } = *self;
         (verdict != Verdict::Unknown).then_some(Cursor { height, position })
+    }
+
+    /// Returns the arrival time, the location and the verdict of the final outcome's receipt.
+    pub fn get_final_receipt(&self) -> Option<(u64, Cursor, Verdict)> {
+        match (self.verdict, self.completion) {
+            (Verdict::Certified(outcome), completion) if !outcome.is_final() => {
+                completion.map(|x| (x.answered_at_us, x.cursor, Verdict::Certified(x.outcome)))
+            }
+            (verdict, _) => self.get_cursor().map(|cursor| (self.answered_at_us, cursor, verdict)),
+        }
+    }
+
+    pub fn get_final_verdict(&self) -> Verdict {
+        self.get_final_receipt().map_or(Verdict::Unknown, |receipt| receipt.2)
+    }
+
+    pub fn get_last_height(&self) -> Height {
+        self.completion.map_or(self.height, |completion| completion.cursor.height)
     }
 }
 
@@ -76,6 +110,7 @@ pub fn write_outcomes(path: &Path, workload: &Workload, answers: &[Answer]) -> R
         let mut writer = csv::Writer::from_path(path)?;
         for (index, answer) in answers.iter().enumerate() {
             let (submission, cursor) = (workload.get_submission(index), answer.get_cursor());
+            let final_receipt = answer.get_final_receipt();
             writer.serialize(OutcomeRow {
                 id: workload.format_id(index),
                 debtor: submission.debtor,
@@ -87,6 +122,10 @@ pub fn write_outcomes(path: &Path, workload: &Workload, answers: &[Answer]) -> R
                 height: cursor.map(|cursor| cursor.height),
                 position: cursor.map(|cursor| cursor.position),
                 outcome: answer.verdict.get_name(),
+                final_at_us: final_receipt.map(|receipt| receipt.0),
+                final_height: final_receipt.map(|receipt| receipt.1.height),
+                final_position: final_receipt.map(|receipt| receipt.1.position),
+                final_outcome: answer.get_final_verdict().get_name(),
             })?;
         }
         Ok(writer.flush()?)

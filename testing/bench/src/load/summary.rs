@@ -8,7 +8,7 @@ use pelham_types::{AccountId, Height, MemberSet};
 use super::{Answer, Latencies, Verdict};
 use crate::{
     statistics::{Counters, add_counts},
-    workload::Workload,
+    workload::{Mode, Submission, Workload},
 };
 
 const LATE_AFTER_US: u64 = 2_000_000;
@@ -25,6 +25,12 @@ pub struct LoadSummary {
     /// The number of submissions, retries included, by the name of their outcome.
     pub outcome_counts: Counters,
     pub latencies: Latencies<3>,
+    /// Until the final outcome.
+    pub final_latencies: Latencies<3>,
+    /// Like `outcome_counts`, for the final outcomes.
+    pub final_outcome_counts: Counters,
+    /// The transfers that may be reserved or queued, and have no final outcome.
+    pub unfinished_count: u64,
     /// From admission by the client, for the transfers that it admitted.
     pub admitted_latencies: Latencies<2>,
     /// Of the answered submissions that repeat an earlier one's transfer ID.
@@ -45,6 +51,7 @@ pub struct DebtorSummary {
     pub unanswered_count: u64,
     pub late_count: u64,
     pub latencies: Latencies<2>,
+    pub final_latencies: Latencies<2>,
 }
 
 impl DebtorSummary {
@@ -52,6 +59,7 @@ impl DebtorSummary {
         self.late_count += other.late_count;
         self.unanswered_count += other.unanswered_count;
         self.latencies.merge_from(&other.latencies);
+        self.final_latencies.merge_from(&other.final_latencies);
     }
 }
 
@@ -64,13 +72,19 @@ impl LoadSummary {
         drained_at_us: u64,
     ) -> Self {
         let mut summary = Self { duration_us: workload.get_duration_us(), ..Self::default() };
-        let mut outcome_counts = BTreeMap::new();
+        let (mut outcome_counts, mut final_counts) = (BTreeMap::new(), BTreeMap::new());
         // The earliest receipt for each transfer ID, at the index of its first submission.
         let mut certified_times = vec![u64::MAX; answers.len()];
+        let mut final_times = certified_times.clone();
         let is_included =
             |index| debtors.contains(workload.get_submission(index).debtor.to_genesis_validator());
         for (index, answer) in answers.iter().enumerate().filter(|(index, _)| is_included(*index)) {
             *outcome_counts.entry(answer.verdict.get_name()).or_default() += 1;
+            *final_counts.entry(answer.get_final_verdict().get_name()).or_default() += 1;
+            if let Some((answered_at_us, ..)) = answer.get_final_receipt() {
+                let time_us = &mut final_times[workload.get_first_index(index)];
+                *time_us = answered_at_us.min(*time_us);
+            }
             if answer.verdict != Verdict::Unknown {
                 let time_us = &mut certified_times[workload.get_first_index(index)];
                 *time_us = answer.answered_at_us.min(*time_us);
@@ -92,13 +106,15 @@ impl LoadSummary {
                 let latency_us = ended_at_us.saturating_sub(submission.submit_at_us);
                 summary.record_latency(submission.debtor, submission.submit_at_us, latency_us);
                 summary.count_transfer(submission.debtor, certified_at_us, latency_us);
+                summary.record_final_latency(&submission, final_times[index], drained_at_us);
                 if let Some(time_us) = answers[index].admitted_at_us {
                     summary.admitted_latencies.record_latency(ended_at_us.saturating_sub(time_us));
                 }
             }
         }
-        let named_counts = outcome_counts.into_iter().map(|(name, count)| (name.into(), count));
-        Self { outcome_counts: named_counts.collect(), ..summary }
+        let [outcome_counts, final_outcome_counts] = [outcome_counts, final_counts]
+            .map(|counts| counts.into_iter().map(|(name, count)| (name.into(), count)).collect());
+        Self { outcome_counts, final_outcome_counts, ..summary }
     }
 
     pub fn merge_from(&mut self, other: &Self) {
@@ -107,9 +123,12 @@ impl LoadSummary {
         self.late_count += other.late_count;
         self.certified_during_load_count += other.certified_during_load_count;
         self.latencies.merge_from(&other.latencies);
+        self.final_latencies.merge_from(&other.final_latencies);
         self.admitted_latencies.merge_from(&other.admitted_latencies);
         self.retry_latencies.merge_from(&other.retry_latencies);
         other.receipt_span.into_iter().flatten().for_each(|receipt| self.extend_span(receipt));
+        self.unfinished_count += other.unfinished_count;
+        add_counts(&mut self.final_outcome_counts, &other.final_outcome_counts);
         add_counts(&mut self.outcome_counts, &other.outcome_counts);
         add_counts(&mut self.certified_counts, &other.certified_counts);
         for (debtor, summary) in &other.debtors {
@@ -174,6 +193,25 @@ impl LoadSummary {
         self.latencies_by_second.entry(second).or_default().record_latency(latency_us);
     }
 
+    /// `final_at_us` is `u64::MAX` for a transfer without a final outcome.
+    fn record_final_latency(
+        &mut self,
+        submission: &Submission,
+        final_at_us: u64,
+        drained_at_us: u64,
+    ) {
+        let is_final = final_at_us != u64::MAX;
+        let ended_at_us = if is_final { final_at_us } else { drained_at_us };
+        let latency_us = ended_at_us.saturating_sub(submission.submit_at_us);
+        self.final_latencies.record_latency(latency_us);
+        self.debtors
+            .entry(submission.debtor)
+            .or_default()
+            .final_latencies
+            .record_latency(latency_us);
+        self.unfinished_count += u64::from(!is_final && submission.terms.mode != Mode::Immediate);
+    }
+
     fn count_transfer(&mut self, debtor: AccountId, certified_at_us: Option<u64>, latency_us: u64) {
         let is_late = certified_at_us.is_none() || latency_us > LATE_AFTER_US;
         self.late_count += u64::from(is_late);
@@ -204,6 +242,7 @@ mod tests {
             payload_bytes: 0,
             random_ids: false,
             single_debtor: false,
+            two_phase: false,
             repeat_rate: 0,
             repeat_from: None,
         };

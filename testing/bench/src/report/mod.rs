@@ -26,7 +26,7 @@ use self::{
 use crate::{
     faults::Restart,
     leak::{AttackerReport, score_attacker},
-    load::LoadSummary,
+    load::{DebtorSummary, Latencies, LoadSummary},
     record::Record,
     session::CommitteeChange,
     statistics::Counters,
@@ -41,6 +41,8 @@ pub struct Report {
     pub certified_per_second: f64,
     pub min_certified_per_second: f64,
     pub latency_ms: LatencyReport,
+    pub final_latency_ms: LatencyReport,
+    pub unfinished_count: u64,
     pub stages: Option<StageReport>,
     pub admission: AdmissionReport,
     pub retries: Option<RetryReport>,
@@ -58,6 +60,7 @@ pub struct Report {
     pub tick_ms: u64,
     pub rounds_per_second: f64,
     pub outcome_counts: Counters,
+    pub final_outcome_counts: Counters,
     pub clients: Counters,
     pub reads: ReadReport,
     pub flood: Option<FloodReport>,
@@ -142,7 +145,8 @@ impl Report {
     pub fn new(record: &Record) -> Self {
         let Record { setup, load, flooding_bank_load, .. } = record;
         let mut findings = record.findings.clone();
-        findings.compare_tallies(load.unanswered_count + flooding_bank_load.unanswered_count);
+        let count_missing = |load: &LoadSummary| load.unanswered_count + load.unfinished_count;
+        findings.compare_tallies(count_missing(load) + count_missing(flooding_bank_load));
         let submitted_count = load.latencies.get_count();
         let (timeline, void_reasons) = (build_timeline(record), list_void_reasons(record));
         let p99s_ms: Vec<_> = timeline.iter().map_while(|second| second.p99_ms).collect();
@@ -159,7 +163,11 @@ impl Report {
             late_count: load.late_count,
             certified_per_second: round_figure(load.compute_certified_rate()),
             min_certified_per_second: round_figure(load.compute_min_certified_rate()),
-            latency_ms: LatencyReport::new(load),
+            latency_ms: LatencyReport::new(load, &load.latencies, |debtor| &debtor.latencies),
+            final_latency_ms: LatencyReport::new(load, &load.final_latencies, |debtor| {
+                &debtor.final_latencies
+            }),
+            unfinished_count: load.unfinished_count,
             stages: StageReport::new(&record.stages),
             admission: AdmissionReport::new(load),
             retries: RetryReport::new(load),
@@ -173,6 +181,7 @@ impl Report {
             tick_ms: setup.tick_ms,
             rounds_per_second: round_figure(load.compute_round_rate()),
             outcome_counts: load.outcome_counts.clone(),
+            final_outcome_counts: load.final_outcome_counts.clone(),
             clients: record.client_counters.clone(),
             reads: ReadReport::new(record),
             flood: (!record.flood_counters.is_empty()).then(|| FloodReport {
@@ -195,11 +204,15 @@ impl Report {
 }
 
 impl LatencyReport {
-    fn new(load: &LoadSummary) -> Self {
+    fn new(
+        load: &LoadSummary,
+        latencies: &Latencies<3>,
+        get_debtor_latencies: fn(&DebtorSummary) -> &Latencies<2>,
+    ) -> Self {
         let [p50, p99, p999, max] =
-            [0.5, 0.99, 0.999, 1.0].map(|quantile| load.latencies.get_quantile_ms(quantile));
+            [0.5, 0.99, 0.999, 1.0].map(|quantile| latencies.get_quantile_ms(quantile));
         let worst = (load.debtors.iter())
-            .map(|(debtor, summary)| (*debtor, summary.latencies.get_quantile_ms(0.99)))
+            .map(|(debtor, summary)| (*debtor, get_debtor_latencies(summary).get_quantile_ms(0.99)))
             .max_by(|left, right| left.1.total_cmp(&right.1));
         // A member's histogram has wider buckets than the overall one.
         let worst_member_p99 = worst.map_or(0.0, |(_, p99)| p99.min(max));

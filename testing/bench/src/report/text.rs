@@ -40,6 +40,10 @@ impl Display for Report {
             self.certified_per_second, self.min_certified_per_second
         )?;
         writeln!(out, "latency     {}", self.latency_ms)?;
+        if self.final_outcome_counts != self.outcome_counts {
+            let counts = join_pairs(&self.final_outcome_counts);
+            writeln!(out, "final       {} ({counts})", self.final_latency_ms)?;
+        }
         if self.byzantine_count > 0 {
             let honest = &self.honest_members;
             write!(out, "honest      {} late, p99 {} ms", honest.late_count, honest.p99_ms)?;

@@ -117,7 +117,7 @@ pub fn run_session(
     let split = Arc::new(Split::new(&whole_load, counts, scenario.load.split_rate));
     let shard = deployment.get_shard(&split);
     let workload = Arc::new(setup::build_workload(scenario, &deployment, shard)?);
-    setup::check_message_lengths(scenario, &workload)?;
+    setup::check_interface(scenario, &workload)?;
     let flood = Flood::new(scenario, &deployment)?;
     let read_script = |path: &Path| Script::read(path, deployment.addresses.len());
     let script =

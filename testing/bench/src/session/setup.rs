@@ -64,8 +64,14 @@ pub async fn set_rate_limits(scenario: &Scenario, deployment: &Deployment) -> Re
     try_join_all((0..).zip(transfer_counts).map(set_limit)).await
 }
 
-/// Fails if a payload of `workload` is too short for the interface.
-pub fn check_message_lengths(scenario: &Scenario, workload: &Workload) -> Result<()> {
+/// Fails if the interface cannot send a submission of `workload`.
+pub fn check_interface(scenario: &Scenario, workload: &Workload) -> Result<()> {
+    let is_linked = |index| workload.get_submission(index).terms.leg_kind.is_some();
+    ensure!(
+        (scenario.load.interface == Interface::Library && scenario.load.split_rate.is_none())
+            || !(0..workload.get_submission_count()).any(is_linked),
+        "a trace with links needs --interface library, and no --split-rate"
+    );
     let is_long_enough = |index| workload.get_submission(index).payload_bytes >= MIN_MESSAGE_BYTES;
     ensure!(
         scenario.load.interface != Interface::Iso20022

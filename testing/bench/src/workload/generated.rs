@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use pelham_types::{AccountId, CurrencyCode, TransferId, ValidatorIndex};
 
-use super::{Split, Submission, random::SplitMix};
+use super::{Mode, Split, Submission, Terms, random::SplitMix};
 
 /// The first member of each group of debtors, and the group's share. Zipf's law applies within it.
 const DEBTOR_GROUPS: [(usize, f64); 3] = [(0, 0.27), (1, 0.43), (10, 0.30)];
@@ -32,6 +32,9 @@ pub struct LoadShape {
     /// Let member 0 send every transfer
     #[arg(long)]
     pub single_debtor: bool,
+    /// Reserve each payment, and let its creditor accept it at once
+    #[arg(long)]
+    pub two_phase: bool,
     /// Also retry this many transfers per second, drawn at random from those before --repeat-from
     #[arg(long, value_name = "RATE", default_value_t = 0, requires = "repeat_from")]
     pub repeat_rate: u32,
@@ -115,6 +118,10 @@ impl GeneratedLoad {
         u64::from(self.shape.duration) * 1_000_000
     }
 
+    pub fn is_two_phase(&self) -> bool {
+        self.shape.two_phase
+    }
+
     pub fn list_debtors(&self) -> Vec<AccountId> {
         (0..=self.find_debtor(1.0).0)
             .map(AccountId)
@@ -157,6 +164,7 @@ impl GeneratedLoad {
         let high_word = if self.shape.random_ids { random.generate_word() } else { sequence };
         let slot = sequence as f64 + random.generate_fraction();
         let debtor = self.find_debtor(random.generate_fraction());
+        let mode = if self.shape.two_phase { Mode::TwoPhase } else { Mode::Immediate };
         Submission {
             submit_at_us: self.shape.compute_time_us(slot),
             id: TransferId::from_u64_pair(high_word, unique_word),
@@ -165,6 +173,7 @@ impl GeneratedLoad {
             amount: (1 + random.generate_word() % MAX_AMOUNT) as i64,
             currency: self.currencies[random.generate_word() as usize % self.currencies.len()],
             payload_bytes: self.shape.payload_bytes,
+            terms: Terms { mode, ..Terms::default() },
         }
     }
 
@@ -226,6 +235,7 @@ mod tests {
             payload_bytes: 2048,
             random_ids,
             single_debtor: false,
+            two_phase: false,
             repeat_rate: 0,
             repeat_from: None,
         };

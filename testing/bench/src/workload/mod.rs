@@ -8,6 +8,7 @@ mod balances;
 mod generated;
 mod random;
 mod split;
+mod terms;
 mod trace;
 
 use std::path::Path;
@@ -19,6 +20,7 @@ use serde::de::DeserializeOwned;
 pub use balances::{OpeningBalance, build_default_balances, read_balances};
 pub use generated::{GeneratedLoad, LoadShape, Shard};
 pub use split::Split;
+pub use terms::{Decision, Mode, Terms};
 pub use trace::Trace;
 
 /// One request to settle a transfer.
@@ -32,6 +34,7 @@ pub struct Submission {
     pub amount: i64,
     pub currency: CurrencyCode,
     pub payload_bytes: u32,
+    pub terms: Terms,
 }
 
 /// The submissions of one machine.
@@ -85,6 +88,16 @@ impl Workload {
         match self {
             Self::Generated(load) => load.generate_submission(index).id.to_string(),
             Self::Replayed(trace) => trace.rows[index].id_text.clone(),
+        }
+    }
+
+    /// Returns whether any submission may have other terms than the default.
+    pub fn has_scheme_payments(&self) -> bool {
+        match self {
+            Self::Generated(load) => load.is_two_phase(),
+            Self::Replayed(trace) => {
+                trace.rows.iter().any(|x| x.submission.terms != Terms::default())
+            }
         }
     }
 

@@ -1,7 +1,8 @@
 //! A workload that is replayed from a CSV file.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
+    num::NonZeroU32,
     path::Path,
 };
 
@@ -9,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use pelham_types::{AccountId, CurrencyCode, MAX_PAYLOAD_BYTES, TransferId, derive_transfer_id};
 use serde::Deserialize;
 
-use super::{Shard, Submission, check_member, read_csv};
+use super::{
+    Decision, Mode, Shard, Submission, Terms, check_member, read_csv, terms::link_submissions,
+};
 
 #[derive(Deserialize)]
 struct CsvRow {
@@ -20,6 +23,12 @@ struct CsvRow {
     amount: i64,
     currency: CurrencyCode,
     payload_bytes: u32,
+    mode: Option<Mode>,
+    timeout_ms: Option<u32>,
+    answer: Option<Decision>,
+    answer_after_ms: Option<u32>,
+    priority: Option<u8>,
+    link: Option<String>,
 }
 
 pub struct TraceRow {
@@ -44,10 +53,19 @@ impl Trace {
                 .with_context(|| format!("{} line {line}", path.display()))?;
         }
         let duration_us = csv_rows.iter().map(|row| row.submit_at_us + 1).max().unwrap_or(1);
-        let mut rows: Vec<_> = (csv_rows.into_iter())
-            .map(CsvRow::into_trace_row)
-            .filter(|row| shard.contains_transfer(row.submission.debtor, row.submission.id))
-            .collect();
+        let (mut rows, link_names): (Vec<_>, Vec<_>) =
+            csv_rows.into_iter().map(CsvRow::into_trace_row).unzip();
+        let mut links = BTreeMap::<_, Vec<_>>::new();
+        for (row, name) in rows.iter_mut().zip(link_names) {
+            if let Some(name) = name {
+                links.entry(name).or_default().push(&mut row.submission);
+            }
+        }
+        for (name, mut submissions) in links {
+            link_submissions(&mut submissions)
+                .with_context(|| format!("{}: link {name:?}", path.display()))?;
+        }
+        rows.retain(|row| shard.contains_transfer(row.submission.debtor, row.submission.id));
         rows.sort_by_key(|row| row.submission.submit_at_us);
         let mut first_indexes = HashMap::new();
         for (index, row) in rows.iter_mut().enumerate() {
@@ -70,16 +88,33 @@ impl CsvRow {
             "payload_bytes is {}; the limit is {MAX_PAYLOAD_BYTES}",
             self.payload_bytes
         );
+        ensure!(self.priority <= Some(1), "priority must be 0 (urgent) or 1");
         check_member("debtor", self.debtor, member_count)
     }
 
-    fn into_trace_row(self) -> TraceRow {
-        let Self { submit_at_us, id: id_text, debtor, creditor, amount, currency, payload_bytes } =
-            self;
-        let id = parse_id(&id_text);
-        let submission =
-            Submission { submit_at_us, id, debtor, creditor, amount, currency, payload_bytes };
-        TraceRow { submission, id_text, first_index: 0 }
+    /// Also returns the name of the row's link.
+    fn into_trace_row(self) -> (TraceRow, Option<String>) {
+        let Self { submit_at_us, debtor, creditor, amount, currency, payload_bytes, .. } = self;
+        let terms = Terms {
+            mode: self.mode.unwrap_or_default(),
+            timeout_ms: self.timeout_ms.and_then(NonZeroU32::new),
+            decision: self.answer.unwrap_or_default(),
+            decision_delay_ms: self.answer_after_ms.unwrap_or(0),
+            is_urgent: self.priority == Some(0),
+            leg_kind: None,
+        };
+        let id = parse_id(&self.id);
+        let submission = Submission {
+            submit_at_us,
+            id,
+            debtor,
+            creditor,
+            amount,
+            currency,
+            payload_bytes,
+            terms,
+        };
+        (TraceRow { submission, id_text: self.id, first_index: 0 }, self.link)
     }
 }
 

@@ -67,7 +67,8 @@ fn trace_gives_retries_conflicts_and_rejections() {
     let (header, rows) = outcomes.split_once('\n').unwrap();
     assert_eq!(
         header,
-        "id,debtor,creditor,amount,currency,submit_at_us,certified_at_us,height,position,outcome"
+        "id,debtor,creditor,amount,currency,submit_at_us,certified_at_us,height,position,outcome,\
+         final_at_us,final_height,final_position,final_outcome"
     );
     let rows: Vec<Vec<_>> = rows.lines().map(|row| row.split(',').collect()).collect();
     let names: Vec<_> = rows.iter().map(|row| format!("{} {}", row[0], row[9])).collect();
@@ -76,7 +77,49 @@ fn trace_gives_retries_conflicts_and_rejections() {
         "a settled, b settled, c insufficient_funds, d self_transfer, e unknown_creditor, \
          a settled, a settled, a conflict"
     );
-    assert_eq!([&rows[5][7..], &rows[6][7..]], [&rows[0][7..]; 2]);
+    assert_eq!([&rows[5][7..10], &rows[6][7..10]], [&rows[0][7..10]; 2]);
+    assert!(rows.iter().all(|row| row[6..10] == row[10..]));
+}
+
+#[test]
+fn trace_gives_final_outcomes_of_reservations_queues_and_links() {
+    let trace = "submit_at_us,id,debtor,creditor,amount,currency,payload_bytes,\
+                 mode,timeout_ms,answer,answer_after_ms,priority,link
+        0,accepted,0,1,1,CHF,100,two_phase,600000,accept,200,,
+        0,rejected,0,1,2,CHF,100,two_phase,600000,reject,,,
+        0,ignored,0,1,4,CHF,100,two_phase,5000,none,,,
+        0,out,2,3,900,CHF,0,queued,,,,1,
+        0,back,3,2,900,CHF,0,queued,,,,0,
+        0,funded,0,1,8,CHF,0,,,,,,one
+        0,unfunded,0,1,99,EUR,0,immediate,,,,,one
+        0,francs,0,1,16,CHF,0,two_phase,600000,,,,trade
+        500000,euros,1,0,32,EUR,0,two_phase,600000,,,,trade
+        1000000,accepted,0,1,1,CHF,100,two_phase,600000,,,,";
+    let balances = "member,currency,balance\n0,CHF,100\n1,EUR,100";
+    let directory = create_files(&[("trace.csv", trace), ("balances.csv", balances)]);
+    let arguments = "--trace trace.csv --balances balances.csv --outcomes out.csv --no-namespace";
+    let report = run_bench(directory.path(), arguments).unwrap();
+    assert_eq!(report["final_balances"]["CHF"], json!([83, 17, 0, 0, 0, 0]));
+    let outcomes = fs::read_to_string(directory.path().join("out.csv")).unwrap();
+    let rows = outcomes.lines().skip(1).map(|row| Vec::from_iter(row.split(',')));
+    assert_eq!(
+        Vec::from_iter(rows.map(|row| format!("{} {}", row[9], row[13]))).join(", "),
+        "reserved settled, reserved rejected, reserved expired, queued settled, queued settled, \
+         linked_failed linked_failed, insufficient_funds insufficient_funds, reserved settled, \
+         reserved settled, reserved settled"
+    );
+}
+
+#[test]
+fn creditors_accept_each_two_phase_payment_through_either_interface() {
+    for interface in ["library", "iso20022"] {
+        let arguments =
+            format!("--two-phase --rate 100 --duration 2 --no-namespace --interface {interface}");
+        let report = run_bench(tempdir().unwrap().path(), &arguments).unwrap();
+        assert_eq!(report["outcome_counts"], json!({ "reserved": 200 }));
+        assert_eq!(report["final_outcome_counts"], json!({ "settled": 200 }));
+        assert!(report["final_latency_ms"]["p50"].as_f64() > report["latency_ms"]["p50"].as_f64());
+    }
 }
 
 #[test]

@@ -28,6 +28,7 @@ fn build_history() -> History {
         payload_bytes: 0,
         random_ids: false,
         single_debtor: true,
+        two_phase: false,
     };
     let workload = Workload::Generated(GeneratedLoad::new(shape, 1, Shard::WHOLE, 3, vec![EUR]));
     let outcome = Outcome::Settled;

@@ -44,15 +44,24 @@ impl HttpClient {
     }
 
     /// Fails for any response but a pacs.002, or a 429 with `Retry-After`.
-    pub async fn post_message(&self, message: Bytes) -> Result<MessageResponse> {
+    pub async fn post_message(
+        &self,
+        message: Bytes,
+        query: Option<&str>,
+    ) -> Result<MessageResponse> {
+        let uri = match query {
+            Some(query) => format!("{}?{query}", self.message_uri).parse()?,
+            None => self.message_uri.clone(),
+        };
         let connection = self.select_connection().await?;
-        let request = Request::post(self.message_uri.clone())
-            .header(AUTHORIZATION, &self.authorization)
-            .body(message.into())?;
+        let request =
+            Request::post(uri).header(AUTHORIZATION, &self.authorization).body(message.into())?;
         let (head, body) = (*connection).clone().send_request(request).await?.into_parts();
         let body = body.collect().await?.to_bytes();
         match head.status {
-            StatusCode::OK | StatusCode::BAD_REQUEST => Ok(MessageResponse::Report(body)),
+            StatusCode::OK | StatusCode::ACCEPTED | StatusCode::BAD_REQUEST => {
+                Ok(MessageResponse::Report(body))
+            }
             StatusCode::TOO_MANY_REQUESTS => {
                 let delay = head.headers.get(RETRY_AFTER).context("a 429 has no Retry-After")?;
                 Ok(MessageResponse::Refused(Duration::from_secs(delay.to_str()?.parse()?)))

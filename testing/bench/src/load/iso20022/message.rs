@@ -2,9 +2,9 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD};
 use pelham_client::Cursor;
-use pelham_types::Network;
+use pelham_types::{Network, Outcome};
 
-use crate::workload::Submission;
+use crate::workload::{Mode, Submission, Terms};
 
 /// The longest message without remittance text fits in this many bytes.
 pub const MIN_MESSAGE_BYTES: u32 = 1600;
@@ -47,9 +47,27 @@ pub fn format_message(network: &Network, submission: &Submission) -> Vec<u8> {
     (text + SUFFIX).into_bytes()
 }
 
-/// Returns the location in `report`, if its status is ACSC.
-pub fn find_settlement(report: &str) -> Option<Cursor> {
-    let text = report.split_once("<TxSts>ACSC<")?.1.split_once("<ClrSysRef>")?.1;
-    let (height, position) = text.split_once('<')?.0.split_once('-')?;
-    Some(Cursor { height: height.parse().ok()?, position: position.parse().ok()? })
+/// Returns the query that states `terms`, and asks for the first outcome.
+pub fn format_query(terms: &Terms) -> Option<String> {
+    let mode = match terms.mode {
+        Mode::Immediate => return None,
+        Mode::TwoPhase => "two_phase",
+        Mode::Queued if terms.is_urgent => "queued&priority=urgent",
+        Mode::Queued => "queued",
+    };
+    Some(format!("mode={mode}&timeout_ms={}&wait=false", terms.get_timeout_ms()))
+}
+
+/// Returns the location and the outcome in `report`, if its status is ACSC or ACSP.
+pub fn find_receipt(report: &str) -> Option<(Cursor, Outcome)> {
+    let (status, text) = report.split_once("<TxSts>")?.1.split_once('<')?;
+    let outcome = match status {
+        "ACSC" => Outcome::Settled,
+        "ACSP" if text.contains(">QUEUED<") => Outcome::Queued,
+        "ACSP" => Outcome::Reserved,
+        _ => return None,
+    };
+    let (height, position) =
+        text.split_once("<ClrSysRef>")?.1.split_once('<')?.0.split_once('-')?;
+    Some((Cursor { height: height.parse().ok()?, position: position.parse().ok()? }, outcome))
 }

@@ -5,10 +5,11 @@
 
 mod http;
 mod message;
+mod two_phase;
 
 use std::{
     sync::{
-        LazyLock,
+        Arc, LazyLock,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -32,8 +33,11 @@ use tokio::{
 
 use self::http::{HttpClient, MessageResponse};
 pub use self::message::{MIN_MESSAGE_BYTES, format_message};
-use super::{EXPIRY, Verdict};
-use crate::{statistics::Counters, workload::Submission};
+use super::{EXPIRY, Responder, Verdict};
+use crate::{
+    statistics::Counters,
+    workload::{Mode, Submission},
+};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait after a failed request or a pending status.
@@ -65,6 +69,7 @@ struct RequestCounts {
 struct Event<'a> {
     debtor: AccountId,
     uetr: Option<TransferId>,
+    outcome: &'a str,
     payload_base64: Option<&'a str>,
 }
 
@@ -135,14 +140,14 @@ impl Connector {
         is_shedding: bool,
         set_admitted: impl Fn(bool),
     ) -> Option<(Cursor, Verdict)> {
-        let mut may_have_entry = false;
+        let (mut may_have_entry, query) = (false, message::format_query(&submission.terms));
         loop {
             let message = format_message(self.client.get_network(), submission);
             if !may_have_entry {
                 set_admitted(true);
             }
             let sent_at = Instant::now();
-            let result = match self.http.post_message(message.into()).await {
+            let result = match self.http.post_message(message.into(), query.as_deref()).await {
                 Ok(MessageResponse::Report(report)) => self.read_report(submission, &report).await,
                 Ok(MessageResponse::Refused(delay)) => {
                     let is_late = sent_at.elapsed() > MAX_REFUSAL_TIME;
@@ -173,51 +178,70 @@ impl Connector {
     ) -> Result<Option<(Cursor, Verdict)>> {
         let report = str::from_utf8(report)?;
         if report.contains(">RJCT<") {
-            return Box::pin(self.find_rejection(submission)).await;
+            return Box::pin(self.find_first_entry(submission)).await;
         }
-        let cursor = message::find_settlement(report).context("the message is pending")?;
-        Ok(Some((cursor, Verdict::Certified(Outcome::Settled))))
+        let (cursor, outcome) = message::find_receipt(report).context("the message is pending")?;
+        if outcome == Outcome::Settled && submission.terms.mode != Mode::Immediate {
+            return Box::pin(self.find_first_entry(submission)).await;
+        }
+        Ok(Some((cursor, Verdict::Certified(outcome))))
     }
 
-    /// A pacs.002 does not give the location of a rejection.
-    async fn find_rejection(&self, submission: &Submission) -> Result<Option<(Cursor, Verdict)>> {
+    /// A pacs.002 does not give the location of a rejection, nor that of a completion's first entry.
+    async fn find_first_entry(&self, submission: &Submission) -> Result<Option<(Cursor, Verdict)>> {
         let lookup =
             self.client.lookup_transfer(submission.debtor, submission.id, ReadOptions::default());
         let Lookup::Found(entry) = lookup.await? else { return Ok(None) };
         let is_own = submission.matches_fields(&entry.get_entry().instruction)
-            && entry.get_outcome() != Outcome::Settled;
+            && (entry.get_outcome() != Outcome::Settled
+                || submission.terms.mode != Mode::Immediate);
         let verdict =
             if is_own { Verdict::Certified(entry.get_outcome()) } else { Verdict::Conflict };
         Ok(Some((entry.get_cursor(), verdict)))
     }
 
     /// Follows the event stream of `partition` from the first block, and passes the debtor and the `UETR` of each
-    /// message to `on_delivery`.
+    /// message to `on_delivery`. Answers the reservations.
     pub async fn stream_messages(
-        &self,
+        self: &Arc<Self>,
         partition: Partition,
+        responder: &Responder,
         mut on_delivery: impl FnMut(AccountId, TransferId),
     ) -> Result<()> {
-        let path = &format!(
-            "/v1/stream?direction=incoming&payloads=true&rejected=true&partition={partition}"
-        );
-        let response = self.http.open_stream(path).await?;
+        let query = "direction=incoming&payloads=true&rejected=true&open=true";
+        self.read_events(query, partition, |events| {
+            let mut reservations = Vec::new();
+            for data in events {
+                let Event { debtor, uetr, outcome, payload_base64 } = serde_json::from_str(data)?;
+                if let Some((id, text)) = uetr.zip(payload_base64) {
+                    BASE64_STANDARD.decode(text)?;
+                    on_delivery(debtor, id);
+                    reservations.extend((outcome == "reserved").then_some((debtor, id)));
+                }
+            }
+            self.answer_payments(responder, &reservations);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Passes the data of the events of `query` and `partition` to `on_events`, as they arrive.
+    async fn read_events(
+        &self,
+        query: &str,
+        partition: Partition,
+        mut on_events: impl FnMut(&mut dyn Iterator<Item = &str>) -> Result<()>,
+    ) -> Result<()> {
+        let response =
+            self.http.open_stream(&format!("/v1/stream?{query}&partition={partition}")).await?;
         ensure!(response.status().is_success(), "the connector answered {}", response.status());
         let (mut body, mut buffer) = (response.into_body(), Vec::new());
         while let Some(frame) = body.frame().await {
             buffer.extend_from_slice(&frame?.into_data().unwrap_or_default());
             let length =
                 buffer.iter().rposition(|byte| *byte == b'\n').map_or(0, |index| index + 1);
-            for data in str::from_utf8(&buffer[..length])?
-                .lines()
-                .filter_map(|line| line.strip_prefix("data:"))
-            {
-                let Event { debtor, uetr, payload_base64 } = serde_json::from_str(data)?;
-                if let Some((id, text)) = uetr.zip(payload_base64) {
-                    BASE64_STANDARD.decode(text)?;
-                    on_delivery(debtor, id);
-                }
-            }
+            let lines = str::from_utf8(&buffer[..length])?.lines();
+            on_events(&mut lines.filter_map(|line| line.strip_prefix("data:")))?;
             buffer.drain(..length);
         }
         Ok(())
