@@ -37,7 +37,7 @@ pub struct Arguments {
     /// The file of a token that can only read, generated if missing. Repeat it for more tokens.
     #[arg(long, value_name = "FILE")]
     read_token_file: Vec<PathBuf>,
-    /// The file of a token with some of the scopes submit, read and metrics, such as
+    /// The file of a token with some of the scopes submit, read, metrics and control, such as
     /// metrics=prometheus.token, generated if missing. Repeat it for more tokens.
     #[arg(long, value_name = "SCOPE,...=FILE", value_parser = parse_token_file)]
     scoped_token_file: Vec<TokenFile>,

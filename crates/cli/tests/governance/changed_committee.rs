@@ -129,6 +129,11 @@ fn bare_quorum_of_a_reduced_committee_serves_clients_and_fewer_validators_do_not
     assert_eq!(test.pay_one_euro(0, 1), "settled");
     std::fs::write(test.get_path("a.csv"), "id,creditor,amount,currency\nPAY-A,1,1,EUR\n").unwrap();
     test.run_as(0, "submit a.csv").expect_exit(0);
+    let has_entry = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = test.cluster.create_client(pelham_types::AccountId(0)).unwrap();
+        client.has_entry(pelham_types::TransferId::from_u128(1)).await
+    });
+    assert!(!has_entry.unwrap());
     test.kill_validators([2]);
     test.run_as(0, "balance --timeout 3").expect_exit(3);
 }

@@ -243,6 +243,7 @@ impl Reader {
         required_count: usize,
     ) -> Result<PresenceClaims, ReadError> {
         let (id_count, bounds) = (ids.len(), self.endpoint.network.bounds);
+        let absence_count = self.limit_to_quorum(count_required_claims(bounds));
         let verify = |response| match response {
             ServerMessage::Presence { has_entry, certified_height }
                 if has_entry.len() == id_count && certified_height >= min_height =>
@@ -254,7 +255,7 @@ impl Reader {
         let mut fetch = self.start_fetch(ClientRequest::Presence { ids, min_height }, None);
         let (mut present_counts, mut lowest_height) = (vec![0; id_count], Height::MAX);
         while fetch.answered.len() < required_count
-            || !is_decided(&present_counts, fetch.answered.len(), bounds)
+            || !is_decided(&present_counts, fetch.answered.len(), bounds, absence_count)
         {
             let (has_entry, height) = fetch.next_answer(required_count, verify).await?;
             present_counts.iter_mut().zip(has_entry).for_each(|(sum, x)| *sum += usize::from(x));
@@ -265,17 +266,25 @@ impl Reader {
 }
 
 /// An id is present once f + 1 validators say so, so that Byzantine ones cannot force a look-up of
-/// each. q answers always decide.
-fn is_decided(present_counts: &[usize], claim_count: usize, bounds: FaultBounds) -> bool {
+/// each. It is absent once `absence_count` say so. q answers of the genesis always decide.
+fn is_decided(
+    present_counts: &[usize],
+    claim_count: usize,
+    bounds: FaultBounds,
+    absence_count: usize,
+) -> bool {
     present_counts.iter().all(|&present_count| {
-        present_count >= bounds.get_weak_quorum()
-            || claim_count - present_count >= count_required_claims(bounds)
+        present_count >= bounds.get_weak_quorum() || claim_count - present_count >= absence_count
     })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn is_decided(present_counts: &[usize], claim_count: usize, bounds: FaultBounds) -> bool {
+        super::is_decided(present_counts, claim_count, bounds, count_required_claims(bounds))
+    }
 
     #[test]
     fn a_quorum_decides_each_id_and_byzantine_answers_alone_do_not() {
