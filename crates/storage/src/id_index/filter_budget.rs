@@ -12,19 +12,19 @@ use super::filter::{BLOCK_BYTES, BLOCK_WORDS, Filter, WORD_BYTES, compute_word_m
 use super::filter_file::{read_filter, write_filter};
 use super::key::SHARD_COUNT;
 use super::run::{Descriptor, Run};
-use super::run_set::RunSet;
+use super::run_set::{FilteredRun, RunSet};
 use crate::error::IoContext;
 use crate::{FileSystem, Result};
 
 /// Returns the number of words for each block of each of `runs`, within `max_bytes`.
 fn allocate_words(runs: &RunSet, max_bytes: u64) -> Vec<usize> {
     let (mut word_counts, mut words) = (Vec::new(), Vec::new());
-    for (run_index, run) in runs.get_runs().enumerate() {
+    for (run_index, FilteredRun { run, is_covered, .. }) in runs.get_filtered_runs().enumerate() {
         word_counts.push(0);
         let Descriptor { shard, entry_count, filter_block_count, .. } = run.descriptor;
         let size_bytes = filter_block_count * WORD_BYTES as u64;
         // The size bound also limits the time for which loading one filter delays a flush.
-        if run.is_filter_requested.load(Relaxed) && size_bytes <= max_bytes / 8 {
+        if !is_covered && run.is_filter_requested.load(Relaxed) && size_bytes <= max_bytes / 3 {
             let match_rate = compute_word_match_rate(entry_count, filter_block_count);
             let probe_rate = shard.map_or(SHARD_COUNT as f64, |_| 1.0);
             let first_saving = probe_rate * (1.0 - match_rate) / size_bytes as f64;

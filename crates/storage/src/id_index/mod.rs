@@ -8,7 +8,8 @@
 //! 3. The one page of the run that could hold the ID does not (`run`).
 //!
 //! Memory is bounded at any size. Once the filters reach their limit they lose precision
-//! (`filter_budget`), and more IDs take the third test. [`IdIndexReader::look_up_ids`] overlaps
+//! (`filter_budget`), and more IDs take the third test. Later, one page of a filter on disk stands in
+//! for all old runs (`cold_filter`). [`IdIndexReader::look_up_ids`] overlaps
 //! those reads, on any thread and ahead of the insertion. A repeated ID costs that page read too,
 //! unless the caller has kept its memtable with [`IdIndex::retain_values_from`].
 //!
@@ -17,6 +18,7 @@
 //!
 //! Results never depend on when jobs run, or on the secret that orders the keys.
 
+mod cold_filter;
 mod compactor;
 mod filter;
 mod filter_budget;
@@ -57,6 +59,8 @@ use crate::{FileSystem, Result, StorageError};
 
 /// Bounds the memory of retained memtables, to 570 MB at the default capacity.
 const MAX_RETAINED_MEMTABLES: usize = 128;
+/// One of this many insertions counts the runs that it probes, for the merge policy.
+const PROBE_SAMPLE_INTERVAL: u64 = 8;
 
 /// Tuning parameters, which may change between restarts.
 #[derive(Clone, Copy, Debug)]
@@ -266,7 +270,10 @@ impl IdIndex {
 
     /// Searches the memtables, and the runs with entries of `first_flush` or a later flush.
     fn probe_entries(&self, key: &Key, id: u128, first_flush: u64) -> Result<Option<u64>> {
-        self.view.runs.get_candidates(key, id).for_each(|filtered| filtered.run.record_probe());
+        if key.high.is_multiple_of(PROBE_SAMPLE_INTERVAL) {
+            let runs = self.view.runs.get_candidates(key, id);
+            runs.for_each(|filtered| filtered.run.record_probes(PROBE_SAMPLE_INTERVAL));
+        }
         self.reader.search_view(&self.view, key, id, first_flush)
     }
 

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use arc_swap::ArcSwap;
 
 use super::key::{Key, Permutation};
-use super::run::{PageSearch, Run};
-use super::run_set::FilteredRun;
+use super::run::{BLOCKS_PER_PAGE, PageSearch, Run};
+use super::run_set::{FilteredRun, RunSet};
 use super::view::View;
 use crate::error::IoContext;
 use crate::file_system::read_scattered_pages;
@@ -58,7 +58,7 @@ pub struct IdIndexStatistics {
 struct DiskSearch<'a> {
     key_index: usize,
     run: &'a Run,
-    /// The next entry page to read.
+    /// The next entry page to read, or the filter page of a cold filter.
     page_index: usize,
 }
 
@@ -75,12 +75,24 @@ impl IdLookup {
 }
 
 impl<'a> DiskSearch<'a> {
-    fn new(key_index: usize, key: &Key, FilteredRun { run, .. }: &'a FilteredRun) -> Self {
-        Self { key_index, run, page_index: run.locate_key(key) }
+    fn new(key_index: usize, key: &Key, run: &'a Run) -> Self {
+        let page_index = match run.descriptor.is_cold_filter() {
+            true => run.locate_block(key) / BLOCKS_PER_PAGE,
+            false => run.locate_key(key),
+        };
+        Self { key_index, run, page_index }
     }
 
     fn get_file_page_index(&self) -> usize {
-        self.run.descriptor.get_first_entry_page() + self.page_index
+        match self.run.descriptor.is_cold_filter() {
+            true => self.page_index,
+            false => self.run.descriptor.get_first_entry_page() + self.page_index,
+        }
+    }
+
+    /// Returns false for a packed run without entries.
+    fn has_page(&self) -> bool {
+        self.run.descriptor.entry_page_count > 0 || self.run.descriptor.is_cold_filter()
     }
 }
 
@@ -106,11 +118,13 @@ impl IdIndexReader {
             let group = key_group.iter().zip(id_group);
             group.clone().for_each(|(key, &(_, id))| view.prefetch_key(key, id));
             for (key, &(_, id)) in group {
-                let add_search = |run| searches.push(DiskSearch::new(values.len(), key, run));
-                values.push(view.search_memory(key, id, 0, add_search));
+                let value = view.search_memory(key, id, 0, |filtered| {
+                    searches.push(DiskSearch::new(values.len(), key, &filtered.run));
+                });
+                values.push(value);
             }
             if searches.len() >= MAX_QUEUED_SEARCHES || values.len() == ids.len() {
-                self.search_disk(std::mem::take(&mut searches), &keys, &mut values)?;
+                self.search_disk(&view.runs, std::mem::take(&mut searches), &keys, &mut values)?;
             }
         }
         let first_unsearched_flush = view.runs.flushed_count + 1;
@@ -152,7 +166,9 @@ impl IdIndexReader {
     pub(super) fn measure_view(&self, view: &View) -> IdIndexStatistics {
         let View { active_count, frozen, runs, .. } = view;
         let frozen_count: usize = frozen.iter().map(|frozen| frozen.entry_count).sum();
-        let flushed_count: u64 = runs.get_runs().map(|run| run.descriptor.entry_count).sum();
+        let descriptors = runs.get_runs().map(|run| &run.descriptor);
+        let flushed_count: u64 =
+            descriptors.filter(|x| !x.is_cold_filter()).map(|x| x.entry_count).sum();
         IdIndexStatistics {
             entry_count: (active_count + frozen_count) as u64 + flushed_count,
             run_count: runs.get_runs().count(),
@@ -181,25 +197,25 @@ impl IdIndexReader {
         is_included: impl Fn(&FilteredRun) -> bool,
     ) -> Result<Option<u64>> {
         let mut searches = Vec::new();
-        let add_search =
-            |run| searches.extend(is_included(run).then(|| DiskSearch::new(0, key, run)));
-        let mut values = [view.search_memory(key, id, first_flush, add_search)];
+        let mut values = [view.search_memory(key, id, first_flush, |filtered| {
+            searches.extend(is_included(filtered).then(|| DiskSearch::new(0, key, &filtered.run)));
+        })];
         if !searches.is_empty() {
-            self.search_disk(searches, &[*key], &mut values)?;
+            self.search_disk(&view.runs, searches, &[*key], &mut values)?;
         }
         Ok(values[0])
     }
 
     /// Completes `searches`, and stores each value that it finds at its key's index in `values`.
-    fn search_disk(
+    fn search_disk<'a>(
         &self,
-        mut searches: Vec<DiskSearch<'_>>,
+        runs: &'a RunSet,
+        mut searches: Vec<DiskSearch<'a>>,
         keys: &[Key],
         values: &mut [Option<u64>],
     ) -> Result<()> {
-        // A packed run may have no entries.
-        searches.retain(|search| search.run.descriptor.entry_page_count > 0);
         while !searches.is_empty() {
+            searches.retain(DiskSearch::has_page);
             self.0.page_read_count.fetch_add(searches.len() as u64, Relaxed);
             let requests = Vec::from_iter(searches.iter().map(|search| {
                 (&*search.run.pages.file, (search.get_file_page_index() * PAGE_BYTES) as u64)
@@ -209,7 +225,15 @@ impl IdIndexReader {
                 let DiskSearch { key_index, run, page_index } = searches[index];
                 let page = page.for_file(&run.pages.name)?;
                 run.pages.verify_page(searches[index].get_file_page_index(), page)?;
-                match run.search_page(page_index, page, &keys[key_index]) {
+                let key = &keys[key_index];
+                if run.descriptor.is_cold_filter() {
+                    if run.matches_filter_page(page, key) {
+                        let covered = runs.get_covered_runs(key);
+                        next_searches.extend(covered.map(|x| DiskSearch::new(key_index, key, x)));
+                    }
+                    return Ok(());
+                }
+                match run.search_page(page_index, page, key) {
                     PageSearch::Found(value) => values[key_index] = Some(value),
                     PageSearch::Overflow => {
                         next_searches.push(DiskSearch {

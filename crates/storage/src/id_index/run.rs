@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::filter::BLOCK_BYTES;
+use super::filter::{BLOCK_BYTES, WORD_BYTES, matches_hash};
 use super::filter_file::FILTER_SUFFIX;
 use super::key::{Entry, Key, SHARD_BITS, scale_position};
 use super::pages::{BODY_BYTES, Page, PageFile};
@@ -41,7 +41,7 @@ pub(super) struct Descriptor {
     pub filter_block_count: u64,
     pub summary_bytes: u64,
     pub entry_page_count: u64,
-    /// `None` for a packed run.
+    /// `None` for a packed run, and 0 for a cold filter, whose `entry_count` is that of its keys.
     pub home_page_count: Option<u64>,
 }
 
@@ -62,7 +62,7 @@ pub(super) struct Run {
     pub last_flush: u64,
     /// Whether look-ups justify memory for the filter. Those of time-ordered IDs never do.
     pub is_filter_requested: AtomicBool,
-    /// The number of the writer's insertions that the ID ranges did not exclude.
+    /// An estimate of the writer's insertions that the ID ranges did not exclude.
     pub probe_count: AtomicU64,
     /// The number of disk searches, by any thread, that found nothing.
     miss_count: AtomicU64,
@@ -88,6 +88,10 @@ pub(super) fn parse_run_name(index_name: &str, file_name: &str) -> Option<u64> {
 }
 
 impl Descriptor {
+    pub fn is_cold_filter(&self) -> bool {
+        self.home_page_count == Some(0)
+    }
+
     /// Returns the position of `key` in the run's key range, as a fraction of 2^64.
     pub fn get_position(&self, key: &Key) -> u64 {
         if self.shard.is_some() { key.high << SHARD_BITS } else { key.high }
@@ -140,10 +144,10 @@ impl Run {
         Ok(Self::new(descriptor, summary, pages, 0))
     }
 
-    /// Counts one insertion by the writer.
-    pub fn record_probe(&self) {
+    /// Counts `insertion_count` insertions by the writer.
+    pub fn record_probes(&self, insertion_count: u64) {
         // Only the writer stores, so no atomic read-modify-write is needed.
-        self.probe_count.store(self.probe_count.load(Relaxed) + 1, Relaxed);
+        self.probe_count.store(self.probe_count.load(Relaxed) + insertion_count, Relaxed);
     }
 
     /// Counts a disk search that found nothing. Returns whether it has requested the filter.
@@ -164,6 +168,18 @@ impl Run {
                 self.summary.fences.partition_point(|&other| other < fence).saturating_sub(1)
             }
         }
+    }
+
+    /// Returns the index of the filter block of `key`.
+    pub fn locate_block(&self, key: &Key) -> usize {
+        let block_count = self.descriptor.filter_block_count as usize;
+        scale_position(self.descriptor.get_position(key), block_count)
+    }
+
+    /// Returns whether `page`, which has the filter block of `key`, matches it.
+    pub fn matches_filter_page(&self, page: &Page, key: &Key) -> bool {
+        let block = &page.as_chunks::<BLOCK_BYTES>().0[self.locate_block(key) % BLOCKS_PER_PAGE];
+        matches_hash(block.as_chunks::<WORD_BYTES>().0, key.low)
     }
 
     /// Searches `page`, which is entry page `index`.

@@ -18,6 +18,8 @@ const MAX_PRECISE_MATCH_RATE: f64 = 0.04;
 pub(super) struct FilteredRun {
     pub run: Arc<Run>,
     pub filter: Option<Arc<Filter>>,
+    /// Whether a cold filter follows the run in its shard.
+    pub is_covered: bool,
 }
 
 /// Each partition, which is the root or a shard, lists its runs oldest first.
@@ -32,6 +34,10 @@ pub(super) struct RunSet {
 }
 
 impl FilteredRun {
+    fn new(run: Arc<Run>) -> Self {
+        Self { run, filter: None, is_covered: false }
+    }
+
     /// Returns the words of the filter block of `key` that are in memory.
     pub fn get_filter_block(&self, key: &Key) -> &[Word] {
         let position = self.run.descriptor.get_position(key);
@@ -58,7 +64,11 @@ impl FilteredRun {
 
 impl RunSet {
     pub fn get_runs(&self) -> impl Iterator<Item = &Arc<Run>> {
-        self.get_partitions().flat_map(|(_, runs)| runs).map(|filtered| &filtered.run)
+        self.get_filtered_runs().map(|filtered| &filtered.run)
+    }
+
+    pub fn get_filtered_runs(&self) -> impl Iterator<Item = &FilteredRun> {
+        self.get_partitions().flat_map(|(_, runs)| runs)
     }
 
     /// Iterates in the order of [`Self::get_runs`].
@@ -71,7 +81,7 @@ impl RunSet {
         [(None, &self.root)].into_iter().chain((0..).map(Some).zip(&self.shards))
     }
 
-    /// Returns the runs that may hold `key`, which is the key of `id`.
+    /// Returns the uncovered runs and the cold filter that may hold `key`, which is the key of `id`.
     pub fn get_candidates<'a>(
         &'a self,
         key: &Key,
@@ -82,12 +92,18 @@ impl RunSet {
             true => (&self.root[..], &self.shards[key.get_shard()][..]),
             false => Default::default(),
         };
-        let runs = root.iter().chain(shard);
+        let runs = root.iter().chain(shard.iter().skip_while(|filtered| filtered.is_covered));
         runs.filter(move |filtered| filtered.run.summary.ranges.contains_id(debtor, id))
     }
 
+    /// Returns the runs that the cold filter of the shard of `key` covers.
+    pub fn get_covered_runs(&self, key: &Key) -> impl Iterator<Item = &Run> + use<'_> {
+        let runs = self.shards[key.get_shard()].iter().take_while(|filtered| filtered.is_covered);
+        runs.map(|filtered| &*filtered.run)
+    }
+
     pub fn count_filter_bytes(&self) -> usize {
-        let runs = self.get_partitions().flat_map(|(_, runs)| runs);
+        let runs = self.get_filtered_runs();
         runs.flat_map(|run| &run.filter).map(|filter| filter.count_bytes()).sum()
     }
 
@@ -97,7 +113,19 @@ impl RunSet {
             None => &mut self.root,
             Some(shard) => &mut self.shards[usize::from(shard) % SHARD_COUNT],
         };
-        runs.push(FilteredRun { run, filter: None });
+        runs.push(FilteredRun::new(run));
+        mark_covered_runs(runs);
+    }
+
+    /// Replaces the cold filter of the shard of `last_run`, if any, with one that covers that run.
+    pub fn replace_cold_filter(&mut self, last_run: &Arc<Run>, cold_filter: Arc<Run>) {
+        let shard = cold_filter.descriptor.shard.expect("a cold filter has a shard");
+        let runs = &mut self.shards[usize::from(shard)];
+        runs.retain(|filtered| !filtered.run.descriptor.is_cold_filter());
+        let index = runs.iter().position(|filtered| Arc::ptr_eq(&filtered.run, last_run));
+        let index = index.expect("no merge of the last run ends during its covering");
+        runs.insert(index + 1, FilteredRun::new(cold_filter));
+        mark_covered_runs(runs);
     }
 
     /// Replaces the `inputs` of a merge. An output in their partition takes their position.
@@ -108,12 +136,18 @@ impl RunSet {
                 other.run.descriptor.shard == run.descriptor.shard && is_input(other)
             });
             match input {
-                Some(input) => *input = FilteredRun { run, filter: None },
+                Some(input) => *input = FilteredRun::new(run),
                 None => self.add_run(run),
             }
         }
         for runs in self.shards.iter_mut().chain([&mut self.root]) {
             runs.retain(|run| !is_input(run));
+            mark_covered_runs(runs);
         }
     }
+}
+
+fn mark_covered_runs(runs: &mut [FilteredRun]) {
+    let covered_count = runs.iter().position(|filtered| filtered.run.descriptor.is_cold_filter());
+    runs[..covered_count.unwrap_or(0)].iter_mut().for_each(|filtered| filtered.is_covered = true);
 }

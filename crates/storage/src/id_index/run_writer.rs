@@ -60,28 +60,14 @@ pub(super) struct RunWriter {
 impl RunFiles {
     /// Starts a run of `shard`. An estimate suffices for `entry_count`.
     pub fn create_run(&mut self, shard: Option<u8>, entry_count: u64) -> Result<RunWriter> {
-        let number = self.next_number;
-        self.next_number += 1;
-        let name = get_run_name(&self.index_name, number);
-        let file = self.file_system.create_file(&name, Access::Direct).for_file(&name)?;
-        let file = PageFile { name, file, salt: self.file_system.generate_salt() };
         let home_page_count = entry_count.div_ceil(ENTRIES_PER_HOME_PAGE).max(1);
-        let descriptor = Descriptor {
-            number,
-            salt: file.salt,
-            shard,
-            entry_count: 0,
-            filter_block_count: count_blocks(entry_count),
-            summary_bytes: 0,
-            entry_page_count: 1,
-            home_page_count: Some(home_page_count),
-        };
+        let (descriptor, file) =
+            self.create_file(shard, count_blocks(entry_count), home_page_count)?;
         let first_entry_page = descriptor.get_first_entry_page();
-        file.file.reserve_range(0, (first_entry_page as u64 + home_page_count) * PAGE_BYTES as u64);
         let slice_count = entry_count.div_ceil(SLICE_ENTRIES).next_power_of_two().max(2);
         let first_slice = u64::from(shard.unwrap_or(0)) * slice_count;
         Ok(RunWriter {
-            descriptor,
+            descriptor: Descriptor { entry_page_count: 1, ..descriptor },
             home_page_count: home_page_count as usize,
             filter_writer: PageWriter::new(file.clone(), 0),
             entry_writer: PageWriter::new(file, first_entry_page),
@@ -91,6 +77,33 @@ impl RunFiles {
             unsorted: Vec::new(),
             sorted: Vec::new(),
         })
+    }
+
+    /// Creates the file of a run of `shard`, and returns it with a descriptor of no entries.
+    pub fn create_file(
+        &mut self,
+        shard: Option<u8>,
+        filter_block_count: u64,
+        home_page_count: u64,
+    ) -> Result<(Descriptor, PageFile)> {
+        let number = self.next_number;
+        self.next_number += 1;
+        let name = get_run_name(&self.index_name, number);
+        let file = self.file_system.create_file(&name, Access::Direct).for_file(&name)?;
+        let descriptor = Descriptor {
+            number,
+            salt: self.file_system.generate_salt(),
+            shard,
+            entry_count: 0,
+            filter_block_count,
+            summary_bytes: 0,
+            entry_page_count: 0,
+            home_page_count: Some(home_page_count),
+        };
+        let page_count = descriptor.get_first_entry_page() as u64 + home_page_count;
+        file.reserve_range(0, page_count * PAGE_BYTES as u64);
+        let file = PageFile { name, file, salt: descriptor.salt };
+        Ok((descriptor, file))
     }
 
     pub fn remove_run(&self, number: u64) -> Result<()> {
@@ -136,11 +149,7 @@ impl RunWriter {
             set_entry_count(body, std::mem::take(&mut self.last_page_entry_count));
         }
         descriptor.entry_page_count = page_count as u64;
-        let summary = Summary { fences: Vec::new(), ranges };
-        let bytes = borsh::to_vec(&summary).for_file("run summary")?;
-        descriptor.summary_bytes = bytes.len() as u64;
-        bytes.chunks(BODY_BYTES).try_for_each(|chunk| self.entry_writer.append_body(chunk))?;
-        Ok(Run::new(descriptor, summary, self.entry_writer.finish()?, last_flush))
+        finish_run(descriptor, self.entry_writer, ranges, last_flush)
     }
 
     fn append_sorted_entries(&mut self) -> Result<()> {
@@ -167,6 +176,20 @@ impl RunWriter {
         self.descriptor.entry_page_count = page_index as u64 + 1;
         Ok(())
     }
+}
+
+/// Ends a run with its summary. `writer` has written the pages before that. Does not sync.
+pub(super) fn finish_run(
+    mut descriptor: Descriptor,
+    mut writer: PageWriter,
+    ranges: IdRanges,
+    last_flush: u64,
+) -> Result<Run> {
+    let summary = Summary { fences: Vec::new(), ranges };
+    let bytes = borsh::to_vec(&summary).for_file("run summary")?;
+    descriptor.summary_bytes = bytes.len() as u64;
+    bytes.chunks(BODY_BYTES).try_for_each(|chunk| writer.append_body(chunk))?;
+    Ok(Run::new(descriptor, summary, writer.finish()?, last_flush))
 }
 
 fn set_entry_count(page_body: &mut [u8], entry_count: usize) {

@@ -358,3 +358,34 @@ fn entry_set_digest_accepts_only_the_exact_entries_without_duplicates() {
         assert_eq!(digest.verify_index(&reader, &[other_id]).unwrap(), expected);
     }
 }
+
+/// Returns the mean number of pages that each ID of `sequences` reads.
+fn measure_reads(index: &IdIndex, sequences: std::ops::Range<u64>, id_count: u64) -> f64 {
+    let earlier_count = index.get_statistics().page_read_count;
+    assert_values(index, sequences.clone(), id_count);
+    (index.get_statistics().page_read_count - earlier_count) as f64 / sequences.count() as f64
+}
+
+#[test]
+fn new_id_reads_one_page_at_many_times_the_capacity_of_the_filters() {
+    // At 1.4 bytes an ID, the limit holds the filters of 20,000.
+    let config = IdIndexConfig { memtable_capacity: 250, max_filter_bytes: 28_000 };
+    let file_system = MemoryFileSystem::new(0);
+    let open_index = || IdIndex::open_with_config(file_system.clone(), "ids", config).unwrap().0;
+    let (mut index, mut id_count) = (open_index(), 0);
+    for (factor, max_read_count) in [(5, 1.0), (10, 1.0), (20, 1.0), (40, 1.02)] {
+        for sequence in std::mem::replace(&mut id_count, factor * 20_000)..id_count {
+            assert!(index.insert_if_absent(3, get_random_id(sequence), sequence).unwrap());
+            index.take_job().map_or(Ok(()), Job::run).unwrap();
+        }
+        save_checkpoint(&mut index);
+        file_system.lose_power(factor);
+        index = open_index();
+        let statistics = index.get_statistics();
+        assert!(statistics.entry_count == id_count && statistics.filter_bytes <= 28_000);
+        let new_reads = measure_reads(&index, id_count..id_count + 20_000, id_count);
+        let old_reads = measure_reads(&index, 0..id_count, id_count);
+        println!("{factor}: {new_reads} reads for a new ID, {old_reads} for an old one");
+        assert!(new_reads <= max_read_count && old_reads < 8.0, "{factor} times the capacity");
+    }
+}
