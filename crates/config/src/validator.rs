@@ -27,6 +27,8 @@ pub struct ValidatorConfig {
     pub archive_url: Option<String>,
     /// The size of the data directory, without the ID index, that the archive keeps it under.
     pub max_hot_bytes: Option<NonZeroU64>,
+    /// The memory of the ID index's filters; 384 MiB if omitted.
+    pub max_id_filter_bytes: Option<NonZeroU64>,
     /// The local `host:port` for frames, if it differs from `mesh_address` in the genesis.
     pub mesh_listen_address: Option<String>,
     /// The local `host:port` for clients, if it differs from `service_address` in the genesis.
@@ -74,6 +76,7 @@ impl ValidatorConfig {
             data_directory: data_directory.into(),
             archive_url: None,
             max_hot_bytes: None,
+            max_id_filter_bytes: None,
             mesh_listen_address: None,
             service_listen_address: None,
             joining_service_address: None,

@@ -3,6 +3,8 @@
 //! So the disk reads of a large ID index overlap each other and agreement. Execution takes the
 //! results, and searches only the entries that are newer than they are. It runs any look-up that no
 //! other thread has started, so outcomes never depend on whether or when a job runs.
+//!
+//! The results also expose the authors of old IDs that the sample before the ACK cannot see.
 
 use std::{
     collections::BTreeMap,
@@ -12,7 +14,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use pelham_storage::{IdIndexReader, IdLookup, Result};
-use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, HashedBatch, Height};
+use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, HashedBatch, Height, Round, ValidatorIndex};
 
 use crate::executed_block::iter_bundles;
 
@@ -23,12 +25,18 @@ const MAX_PENDING_IDS: usize = 1 << 19;
 /// The least number of IDs that a batch counts as.
 const MIN_BATCH_IDS: usize = 8;
 
+/// The repeats of an author that sends no further batch are dropped after this many heights.
+const MAX_REPEAT_AGE_HEIGHTS: u64 = 512;
+
+/// For the author and round of each batch with repeated IDs, their lowest sequence number.
+type Repeats = Mutex<BTreeMap<(ValidatorIndex, Round), u64>>;
 type JobListener = Box<dyn Fn(IdLookupJob) + Send + Sync>;
 
 /// The look-ups of the batches that are stored and not executed.
 pub struct IdLookups {
     index: IdIndexReader,
     pending: Mutex<PendingLookups>,
+    repeats: Arc<Repeats>,
     listener: RwLock<Option<JobListener>>,
 }
 
@@ -43,6 +51,7 @@ struct PendingLookups {
 struct LookupGroup {
     index: IdIndexReader,
     batches: Vec<Arc<HashedBatch>>,
+    repeats: Arc<Repeats>,
     /// `None` after an error.
     results: OnceLock<Option<Vec<IdLookup>>>,
 }
@@ -62,13 +71,34 @@ impl IdLookupJob {
 impl LookupGroup {
     /// Runs the look-up, or waits for the thread that runs it.
     fn get_results(&self) -> Option<&[IdLookup]> {
-        self.results.get_or_init(|| look_up_batches(&self.index, &self.batches).ok()).as_deref()
+        let look_up = || look_up_batches(&self.index, &self.batches).ok();
+        self.results.get_or_init(|| look_up().inspect(|x| self.record_repeats(x))).as_deref()
+    }
+
+    fn record_repeats(&self, results: &[IdLookup]) {
+        let mut values = results.iter().map(IdLookup::get_value);
+        for batch in &self.batches {
+            if let Some(sequence) = values.by_ref().take(count_ids(batch)).flatten().min() {
+                let (name, mut repeats) = (batch.id.name, self.repeats.lock());
+                let lowest = repeats.entry((name.author, name.round)).or_insert(sequence);
+                *lowest = sequence.min(*lowest);
+            }
+        }
     }
 }
 
 impl IdLookups {
     pub fn new(index: IdIndexReader) -> Self {
-        Self { index, pending: Mutex::default(), listener: RwLock::default() }
+        let (pending, repeats, listener) = Default::default();
+        Self { index, pending, repeats, listener }
+    }
+
+    /// Returns the round of each batch of `author` in which a look-up has found repeated IDs since
+    /// the last call, and their lowest sequence number.
+    pub fn take_repeats(&self, author: ValidatorIndex) -> Vec<(Round, u64)> {
+        let mut repeats = self.repeats.lock();
+        let own = repeats.extract_if((author, 0)..=(author, Round::MAX), |_, _| true);
+        own.map(|((_, round), sequence)| (round, sequence)).collect()
     }
 
     pub fn set_listener(&self, listener: JobListener) {
@@ -97,6 +127,7 @@ impl IdLookups {
     /// Drops the look-ups of `batch_ids`, which the block at `height` has executed, and those of
     /// the batches that no later block can include. Only the executor calls it.
     pub fn prune_lookups(&self, height: Height, batch_ids: &[BatchId]) {
+        self.repeats.lock().retain(|(_, round), _| round + MAX_REPEAT_AGE_HEIGHTS >= height);
         let mut pending = self.pending.lock();
         let mut removed =
             Vec::from_iter(batch_ids.iter().filter_map(|id| pending.batches.remove(id)));
@@ -123,8 +154,9 @@ impl IdLookups {
                 ranges.push(start..id_count);
                 members.push(batch.clone());
             }
-            let (index, results) = (self.index.clone(), OnceLock::new());
-            let group = Arc::new(LookupGroup { index, batches: members, results });
+            let (index, repeats, results) =
+                (self.index.clone(), self.repeats.clone(), OnceLock::new());
+            let group = Arc::new(LookupGroup { index, batches: members, repeats, results });
             for (batch, range) in group.batches.iter().zip(ranges) {
                 let charged_count = range.len().max(MIN_BATCH_IDS);
                 if pending.batches.insert(batch.id, (group.clone(), range)).is_none() {

@@ -19,7 +19,7 @@ impl Store {
     /// Returns whether a sample of `batch` has an old ID. Peers must not be able to predict `rng`.
     ///
     /// Reads the disk for the first old ID, and for each false positive of the index's filters.
-    /// It omits the runs with imprecise filters, where a new ID costs disk reads like an old one.
+    /// It omits the runs with imprecise filters, where each new ID would cost a disk read too.
     pub fn sample_old_ids(&self, batch: &Batch, rng: &mut impl Rng) -> Result<bool> {
         let last_old_height = batch.name.round.saturating_sub(REPEAT_WINDOW_ROUNDS);
         let mut ids = batch.bundles.iter().flat_map(|bundle| {
@@ -44,6 +44,19 @@ impl Store {
                     return Ok(true);
                 }
             }
+        })
+    }
+
+    /// Returns whether the look-ups since the last call have found an old ID in a batch of `author`.
+    /// They search all runs, but only once the batch is stored.
+    pub fn take_old_id_violation(&self, author: pelham_types::ValidatorIndex) -> Result<bool> {
+        self.detect_damage(|| {
+            for (round, sequence) in self.pending.id_lookups.take_repeats(author) {
+                if sequence < self.count_entries(round.saturating_sub(REPEAT_WINDOW_ROUNDS))? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
         })
     }
 

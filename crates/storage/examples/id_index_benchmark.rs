@@ -161,7 +161,19 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!(
         "  block of {BLOCK_IDS}: p50 {median:.1?}, p99 {p99:.1?}, max {maximum:.1?}; {index:?}"
     );
-    drop(index);
+    let (reader, first_id) = (index.get_reader(), imported_id_count + id_count);
+    let count_reads = |sequences: &mut dyn Iterator<Item = u64>| -> pelham_storage::Result<f64> {
+        let earlier_count = reader.get_statistics().page_read_count;
+        reader
+            .look_up_ids(&Vec::from_iter(sequences.map(|x| (get_debtor(x), get_id(order, x)))))?;
+        Ok((reader.get_statistics().page_read_count - earlier_count) as f64 / SAMPLE_IDS as f64)
+    };
+    println!(
+        "  reads at the end: {:.3} for a new ID, {:.3} for an old one",
+        count_reads(&mut (first_id..first_id + SAMPLE_IDS))?,
+        count_reads(&mut (0..SAMPLE_IDS).map(|sample| mix_bits(sample) % first_id))?,
+    );
+    drop((index, reader));
 
     let id_count = imported_id_count + id_count;
     let start_time = Instant::now();

@@ -180,6 +180,7 @@ impl BatchPipeline {
         let has_violation = |batch: &Batch| {
             let store = &context.execution.store;
             store.take_key_violation(batch.name.author)
+                || store.take_old_id_violation(batch.name.author).unwrap_or(false)
                 || store.sample_old_ids(batch, context.sampling_rng).unwrap_or(false)
         };
         let admitted = context.availability.admit_batches(context.now_us, has_violation)?;

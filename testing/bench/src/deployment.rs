@@ -146,6 +146,9 @@ impl Deployment {
         if let Some(max_hot_bytes) = scenario.long_run.max_hot_bytes {
             deployment.configure_archives(max_hot_bytes)?;
         }
+        if let Some(max_bytes) = scenario.long_run.max_id_filter_bytes {
+            crate::initial_ids::limit_id_filters(&deployment, max_bytes)?;
+        }
         deployment.local.iter().try_for_each(|index| deployment.create_data_directory(index))?;
         if let Some(id_count) = scenario.long_run.initial_ids {
             install_initial_ids(&deployment, id_count.get())?;

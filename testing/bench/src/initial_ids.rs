@@ -1,8 +1,9 @@
 //! Gives the validators an ID set that is large from the start.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{fs, num::NonZeroU64, path::Path, sync::Arc};
 
 use anyhow::Result;
+use pelham_config::ValidatorConfig;
 use pelham_execution::{
     StoreConfig,
     generated_store::{assign_generated_store, generate_store},
@@ -30,6 +31,16 @@ pub fn install_initial_ids(deployment: &Deployment, id_count: u64) -> Result<()>
         assign_generated_store(Arc::new(DiskFileSystem::open(&directory)?), network, index)?;
     }
     Ok(fs::remove_dir_all(source)?)
+}
+
+/// Sets `max_id_filter_bytes` on each local validator.
+pub fn limit_id_filters(deployment: &Deployment, max_bytes: NonZeroU64) -> Result<()> {
+    for index in deployment.local.iter() {
+        let path = deployment.cluster.get_validator_config_file(index);
+        let config = ValidatorConfig::load(&path)?;
+        ValidatorConfig { max_id_filter_bytes: Some(max_bytes), ..config }.save(&path)?;
+    }
+    Ok(())
 }
 
 fn copy_store(source: &Path, destination: &Path) -> Result<()> {

@@ -71,10 +71,8 @@ fn sample_finds_old_ids_at_any_position_and_never_reports_others() {
     }
 }
 
-/// See `journal/old-id-sample-on-large-ledgers.md`.
 #[test]
-#[should_panic(expected = "the sample finds no old ID")]
-fn known_issue_sample_misses_old_ids_once_the_filters_exceed_their_memory() {
+fn look_ups_expose_the_author_of_old_ids_once_the_filters_exceed_their_memory() {
     let mut chain = TestChain::new(6, 1);
     let old = chain.generate_bundle(AccountId(DEBTOR), 256, 0);
     chain.add_block(vec![vec![old.clone()]]);
@@ -83,14 +81,17 @@ fn known_issue_sample_misses_old_ids_once_the_filters_exceed_their_memory() {
         let bundle = chain.generate_bundle(AccountId(DEBTOR), 64, 0);
         chain.add_block(vec![vec![bundle]]);
     }
+    let recent = chain.generate_bundle(AccountId(DEBTOR), 256, 0);
+    chain.add_block(vec![vec![recent.clone()]]);
+    (0..16).for_each(|_| chain.add_block(Vec::new()));
+    let new = chain.generate_bundle(AccountId(DEBTOR), 256, 0);
+    chain.add_block(vec![vec![recent.clone()], vec![recent, old], vec![new]]);
     let mut config = StoreConfig::with_small_limits();
     config.index.max_filter_bytes = 0;
     let (disk, network) = (MemoryFileSystem::new(1), chain.network.clone());
     let mut validator = TestValidator::open(disk, network, ValidatorIndex(0), config).unwrap();
     validator.catch_up(&chain, true).unwrap();
-    let name =
-        BatchName { round: validator.store.get_executed_height(), author: ValidatorIndex(0) };
-    let batch = Batch { name, clock: None, bundles: vec![old.bundle] };
-    let is_found = validator.store.sample_old_ids(&batch, &mut ChaCha8Rng::seed_from_u64(1));
-    assert!(is_found.unwrap(), "the sample finds no old ID");
+    let take_violation = |author| validator.store.take_old_id_violation(ValidatorIndex(author));
+    let violations = [0, 1, 2, 1].map(|author| take_violation(author).unwrap());
+    assert_eq!(violations, [false, true, false, false]);
 }

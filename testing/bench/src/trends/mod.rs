@@ -22,6 +22,9 @@ pub struct LongRunOptions {
     /// Start with this many random transfer IDs in the ledger
     #[arg(long, value_name = "COUNT")]
     pub initial_ids: Option<NonZeroU64>,
+    /// Limit the memory of each validator's ID filters to this size
+    #[arg(long, value_name = "BYTES")]
+    pub max_id_filter_bytes: Option<NonZeroU64>,
     /// Give each validator a file archive, which keeps its data directory under this size
     #[arg(long, value_name = "BYTES")]
     pub max_hot_bytes: Option<NonZeroU64>,
