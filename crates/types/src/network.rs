@@ -1,13 +1,13 @@
 //! A checked genesis with its keys decoded.
 
-use std::{collections::BTreeMap, num::NonZeroU8, sync::Arc};
+use std::{cell::RefCell, collections::HashMap, num::NonZeroU8, sync::Arc};
 
 use pelham_crypto::{
     Digest,
     erasure::ErasureCode,
     hash_value,
     ring::Ring,
-    signature::{SignedDigest, VerifyingKey},
+    signature::{PublicKey, SignedDigest, VerifyingKey},
     threshold::Committee,
 };
 
@@ -15,6 +15,9 @@ use crate::{
     Bundle, Configuration, Epoch, FaultBounds, Genesis, GenesisError, Notarization, OPERATOR,
     Timing, ValidatorAddresses, ValidatorIndex, ValidatorInfo,
 };
+
+/// A full cache of keys takes 7 MB, and is then cleared.
+const MAX_CACHED_KEYS: usize = 14_000;
 
 /// A checked genesis, everything that is derived from it, and one epoch's committee.
 ///
@@ -166,16 +169,33 @@ impl Network {
         bundles: impl Iterator<Item = (&'a Bundle, &'a Digest)>,
         verify_signatures: impl Fn(&[SignedDigest]) -> bool,
     ) -> bool {
-        // Decompressing a key costs about as much as its part of the batch verification.
-        let mut keys = BTreeMap::new();
-        let signatures = Vec::from_iter(bundles.map(|(bundle, digest)| {
+        let (mut keys, mut signatures, mut last_signer) = (Vec::new(), Vec::new(), None);
+        for (bundle, digest) in bundles {
             let signer = (bundle.debtor, bundle.authority.as_ref().map(|authority| authority.key));
-            keys.entry(signer).or_insert_with(|| self.get_bundle_key(bundle));
-            (signer, *digest, bundle.signature)
-        }));
-        let items: Option<Vec<_>> = (signatures.into_iter())
-            .map(|(signer, digest, signature)| Some((keys[&signer].as_ref()?, digest, signature)))
-            .collect();
-        items.is_some_and(|items| verify_signatures(&items))
+            if last_signer.replace(signer) != Some(signer) {
+                let key = match signer {
+                    (_, Some(public_key)) => decode_key(&public_key),
+                    (_, None) => self.get_bundle_key(bundle),
+                };
+                let Some(key) = key else { return false };
+                keys.push(key);
+            }
+            signatures.push((keys.len() - 1, *digest, bundle.signature));
+        }
+        let build_item =
+            |(index, digest, signature): (usize, _, _)| (&keys[index], digest, signature);
+        verify_signatures(&Vec::from_iter(signatures.into_iter().map(build_item)))
     }
+}
+
+/// Returns [`VerifyingKey::new`] from a cache of the calling thread. Decompressing a key takes longer
+/// than its part of a batch verification, and each member that joins after the genesis names its key.
+fn decode_key(public_key: &PublicKey) -> Option<VerifyingKey> {
+    thread_local!(static KEYS: RefCell<HashMap<PublicKey, Option<VerifyingKey>>> = RefCell::default());
+    KEYS.with_borrow_mut(|keys| {
+        if keys.len() >= MAX_CACHED_KEYS {
+            keys.clear();
+        }
+        keys.entry(*public_key).or_insert_with(|| VerifyingKey::new(public_key).ok()).clone()
+    })
 }
