@@ -28,7 +28,7 @@ const MIN_BATCH_IDS: usize = 8;
 /// The repeats of an author that sends no further batch are dropped after this many heights.
 const MAX_REPEAT_AGE_HEIGHTS: u64 = 512;
 
-/// For the author and round of each batch with repeated IDs, their lowest sequence number.
+/// For the author and round of each batch with IDs that were found on disk, their lowest sequence number.
 type Repeats = Mutex<BTreeMap<(ValidatorIndex, Round), u64>>;
 type JobListener = Box<dyn Fn(IdLookupJob) + Send + Sync>;
 
@@ -76,7 +76,7 @@ impl LookupGroup {
     }
 
     fn record_repeats(&self, results: &[IdLookup]) {
-        let mut values = results.iter().map(IdLookup::get_value);
+        let mut values = results.iter().map(IdLookup::get_value_from_disk);
         for batch in &self.batches {
             if let Some(sequence) = values.by_ref().take(count_ids(batch)).flatten().min() {
                 let (name, mut repeats) = (batch.id.name, self.repeats.lock());
@@ -93,7 +93,7 @@ impl IdLookups {
         Self { index, pending, repeats, listener }
     }
 
-    /// Returns the round of each batch of `author` in which a look-up has found repeated IDs since
+    /// Returns the round of each batch of `author` in which a look-up has found IDs on disk since
     /// the last call, and their lowest sequence number.
     pub fn take_repeats(&self, author: ValidatorIndex) -> Vec<(Round, u64)> {
         let mut repeats = self.repeats.lock();

@@ -47,8 +47,8 @@ impl Store {
         })
     }
 
-    /// Returns whether the look-ups since the last call have found an old ID in a batch of `author`.
-    /// They search all runs, but only once the batch is stored.
+    /// Returns whether the look-ups since the last call have read an old ID of `author` from disk.
+    /// They search all runs, but only once a batch is stored.
     pub fn take_old_id_violation(&self, author: pelham_types::ValidatorIndex) -> Result<bool> {
         self.detect_damage(|| {
             for (round, sequence) in self.pending.id_lookups.take_repeats(author) {

@@ -36,9 +36,25 @@ struct SharedState {
 pub struct IdLookup {
     pub(super) key: Key,
     pub(super) id: u128,
-    value: Option<u64>,
+    result: SearchResult,
     /// The look-up covered all entries of the flushes before this one.
     pub(super) first_unsearched_flush: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum SearchResult {
+    Absent,
+    InMemory(u64),
+    OnDisk(u64),
+}
+
+impl SearchResult {
+    fn get_value(self) -> Option<u64> {
+        match self {
+            Self::Absent => None,
+            Self::InMemory(value) | Self::OnDisk(value) => Some(value),
+        }
+    }
 }
 
 /// The size and the activity of an index, for metrics.
@@ -70,7 +86,12 @@ impl IdLookup {
 
     /// Returns the value that was found.
     pub fn get_value(&self) -> Option<u64> {
-        self.value
+        self.result.get_value()
+    }
+
+    /// Returns the value if finding it took a disk read.
+    pub fn get_value_from_disk(&self) -> Option<u64> {
+        self.get_value().filter(|_| matches!(self.result, SearchResult::OnDisk(_)))
     }
 }
 
@@ -121,7 +142,7 @@ impl IdIndexReader {
                 let value = view.search_memory(key, id, 0, |filtered| {
                     searches.push(DiskSearch::new(values.len(), key, &filtered.run));
                 });
-                values.push(value);
+                values.push(value.map_or(SearchResult::Absent, SearchResult::InMemory));
             }
             if searches.len() >= MAX_QUEUED_SEARCHES || values.len() == ids.len() {
                 self.search_disk(&view.runs, std::mem::take(&mut searches), &keys, &mut values)?;
@@ -129,7 +150,7 @@ impl IdIndexReader {
         }
         let first_unsearched_flush = view.runs.flushed_count + 1;
         let build_lookup =
-            |((key, &(_, id)), value)| IdLookup { key, id, value, first_unsearched_flush };
+            |((key, &(_, id)), result)| IdLookup { key, id, result, first_unsearched_flush };
         Ok(keys.into_iter().zip(ids).zip(values).map(build_lookup).collect())
     }
 
@@ -197,13 +218,15 @@ impl IdIndexReader {
         is_included: impl Fn(&FilteredRun) -> bool,
     ) -> Result<Option<u64>> {
         let mut searches = Vec::new();
-        let mut values = [view.search_memory(key, id, first_flush, |filtered| {
+        let value = view.search_memory(key, id, first_flush, |filtered| {
             searches.extend(is_included(filtered).then(|| DiskSearch::new(0, key, &filtered.run)));
-        })];
-        if !searches.is_empty() {
-            self.search_disk(&view.runs, searches, &[*key], &mut values)?;
+        });
+        if searches.is_empty() {
+            return Ok(value);
         }
-        Ok(values[0])
+        let mut values = [SearchResult::Absent];
+        self.search_disk(&view.runs, searches, &[*key], &mut values)?;
+        Ok(values[0].get_value())
     }
 
     /// Completes `searches`, and stores each value that it finds at its key's index in `values`.
@@ -212,7 +235,7 @@ impl IdIndexReader {
         runs: &'a RunSet,
         mut searches: Vec<DiskSearch<'a>>,
         keys: &[Key],
-        values: &mut [Option<u64>],
+        values: &mut [SearchResult],
     ) -> Result<()> {
         while !searches.is_empty() {
             searches.retain(DiskSearch::has_page);
@@ -234,7 +257,7 @@ impl IdIndexReader {
                     return Ok(());
                 }
                 match run.search_page(page_index, page, key) {
-                    PageSearch::Found(value) => values[key_index] = Some(value),
+                    PageSearch::Found(value) => values[key_index] = SearchResult::OnDisk(value),
                     PageSearch::Overflow => {
                         next_searches.push(DiskSearch {
                             key_index,
