@@ -374,10 +374,14 @@ fn new_id_reads_one_page_at_many_times_the_capacity_of_the_filters() {
     let open_index = || IdIndex::open_with_config(file_system.clone(), "ids", config).unwrap().0;
     let (mut index, mut id_count) = (open_index(), 0);
     for (factor, max_read_count) in [(5, 1.0), (10, 1.0), (20, 1.0), (40, 1.02)] {
-        for sequence in std::mem::replace(&mut id_count, factor * 20_000)..id_count {
+        let first_sequence = std::mem::replace(&mut id_count, factor * 20_000);
+        let earlier_count = index.get_statistics().page_read_count;
+        for sequence in first_sequence..id_count {
             assert!(index.insert_if_absent(3, get_random_id(sequence), sequence).unwrap());
             index.take_job().map_or(Ok(()), Job::run).unwrap();
         }
+        let read_count = index.get_statistics().page_read_count - earlier_count;
+        let mean_reads = read_count as f64 / (id_count - first_sequence) as f64;
         save_checkpoint(&mut index);
         file_system.lose_power(factor);
         index = open_index();
@@ -385,7 +389,7 @@ fn new_id_reads_one_page_at_many_times_the_capacity_of_the_filters() {
         assert!(statistics.entry_count == id_count && statistics.filter_bytes <= 28_000);
         let new_reads = measure_reads(&index, id_count..id_count + 20_000, id_count);
         let old_reads = measure_reads(&index, 0..id_count, id_count);
-        println!("{factor}: {new_reads} reads for a new ID, {old_reads} for an old one");
-        assert!(new_reads <= max_read_count && old_reads < 8.0, "{factor} times the capacity");
+        println!("{factor}: {mean_reads} and {new_reads} reads for a new ID, {old_reads} for an old");
+        assert!(mean_reads.max(new_reads) <= max_read_count && old_reads < 8.0, "{factor} times the capacity");
     }
 }
