@@ -1,6 +1,6 @@
 # The sample for old IDs misses them on large ledgers
 
-**Known since** the [index was bounded](bounded-id-index.md#the-sample-for-old-ids). It is open, and costs only time.
+**Known since** the [index was bounded](bounded-id-index.md#the-sample-for-old-ids). **Superseded** by [cold filters](cold-filters.md#old-ids), where the look-ups suspend such an author.
 
 **How it shows.** Beyond about 500 million random IDs, the filters of the largest runs no longer fit their 384 MiB. The sample omits those runs, so a Byzantine author can repeat their IDs without being suspended. Each repeat costs disk reads, and changes no outcome.
 
