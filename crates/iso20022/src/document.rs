@@ -9,8 +9,8 @@ use xmlparser::{ElementEnd, Token, Tokenizer};
 
 use crate::MessageError;
 
-/// The largest message.
-pub const MAX_MESSAGE_BYTES: usize = 8 * 1024 * 1024;
+/// The largest message: 100,000 transactions of 2.6 KB.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// [`hash_content`] recurses once for each level.
 const MAX_DEPTH: usize = 40;
@@ -18,8 +18,10 @@ const MAX_DEPTH: usize = 40;
 const MAX_OPEN_ATTRIBUTES: usize = 64;
 /// Every transaction copies the values of the headers.
 const MAX_VALUE_LENGTH: usize = 512;
-/// About 70 MB of tree.
-const MAX_NODE_COUNT: u32 = 1_000_000;
+/// About 2 GB of tree. An indented element with a text has three nodes.
+const MAX_NODE_COUNT: u32 = 25_000_000;
+/// An element that declares a namespace copies all that are in scope, at 2 bytes each.
+const MAX_NAMESPACE_BINDINGS: u32 = 64 << 20;
 
 /// Returns the text for [`parse_document`].
 pub(crate) fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, MessageError> {
@@ -78,6 +80,7 @@ pub(crate) fn parse_document(text: &str) -> Result<Document<'_>, MessageError> {
     }
     let options = ParsingOptions {
         nodes_limit: MAX_NODE_COUNT,
+        namespaces_limit: MAX_NAMESPACE_BINDINGS,
         attributes_limit: MAX_OPEN_ATTRIBUTES as u32,
         ..ParsingOptions::default()
     };

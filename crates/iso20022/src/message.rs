@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The most transactions in one message.
-const MAX_TRANSACTION_COUNT: usize = 10_000;
+const MAX_TRANSACTION_COUNT: usize = 100_000;
 
 /// A credit transfer or a return. It borrows the bytes that it was parsed from.
 #[derive(Debug)]

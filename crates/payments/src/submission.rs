@@ -78,6 +78,9 @@ pub struct Submission {
     /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
     read_permits: Semaphore,
     read_cost: AtomicU64,
+    /// Held by the transfer that waits for the client. If all of a large message waited, no other
+    /// request would be admitted until it was sent.
+    sending_lock: tokio::sync::Mutex<()>,
     content_queue: ContentQueue,
     block_ids: Mutex<HashMap<Height, Arc<OnceCell<BlockIds>>>>,
     /// The newest header that was read. It is locked during such a read, which callers thus share.
@@ -146,6 +149,7 @@ impl Settler {
             is_aborted: self.is_aborted.into(),
             read_permits: Semaphore::new(MAX_PENDING_LOOKUPS),
             read_cost: AtomicU64::new(0),
+            sending_lock: Default::default(),
             content_queue: ContentQueue::default(),
             block_ids: Mutex::default(),
             recent_header: Default::default(),
@@ -359,7 +363,9 @@ impl Ledger for Submission {
 
     async fn submit_transfer(&self, transfer: Transfer) -> TransferResult {
         // Boxed, so that a transaction is small while it waits for its certificate.
+        let guard = self.sending_lock.lock().await;
         let pending = Box::pin(self.watch_sending(self.start_transfer(transfer))).await;
+        drop(guard);
         self.wait_for_result(pending).await
     }
 

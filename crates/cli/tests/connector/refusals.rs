@@ -65,7 +65,7 @@ fn invalid_and_expensive_bodies_get_short_refusals() {
         ("batches", nesting.clone(), 400, "invalid JSON"),
         ("batches", format!("{{\"transfers\":[{valid},{valid}]}}"), 400, "repeats the id"),
         ("batches", " ".repeat(9 << 20), 413, "exceeds"),
-        ("iso20022", " ".repeat(9 << 20), 413, "exceeds"),
+        ("iso20022", " ".repeat(257 << 20), 413, "exceeds"),
         ("iso20022", "<a>".repeat(1_000_000), 400, "nested elements"),
         ("iso20022", entities.into(), 400, "DOCTYPE"),
         ("iso20022", PACS008.replace("Order 4471", &"x".repeat(70_000)), 200, "limit is 65536"),

@@ -1,38 +1,32 @@
 //! Bounds on the memory that requests hold. What exceeds a bound gets 429 and is never queued.
 //! So does a submission while an overload of the client stalls an earlier one.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use axum::{
-    Extension,
-    body::{Body, HttpBody},
-    extract::Request,
-    http::{StatusCode, header},
-};
+use axum::{Extension, extract::Request};
 use bytes::Bytes;
-use http_body_util::BodyExt;
+use pelham_iso20022::MAX_MESSAGE_BYTES;
 use pelham_payments::Settler;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
-    time::timeout,
 };
 
-use super::{error::ApiError, response::ResponsePermit};
+use super::{
+    body::{MAX_JSON_BYTES, discard_request, read_body},
+    error::ApiError,
+    response::ResponsePermit,
+};
 
-/// Two seconds of the ledger's rated throughput.
-pub const DEFAULT_MAX_PENDING_TRANSFERS: u32 = 60_000;
+/// The largest message, beside two seconds of 50,000 transfers a second.
+pub const DEFAULT_MAX_PENDING_TRANSFERS: u32 = 200_000;
 
-const MAX_BODY_BYTES: usize = pelham_iso20022::MAX_MESSAGE_BYTES;
-const MAX_PENDING_BODY_BYTES: usize = 256 * 1024 * 1024;
-/// The most memory that a `Content-Length` takes before its bytes arrive.
-const MAX_PREALLOCATED_BYTES: u64 = 16 << 10;
+/// The largest message with its payloads, beside as many bytes of other requests.
+const MAX_PENDING_BODY_BYTES: usize = 3 * MAX_MESSAGE_BYTES;
 /// Each holds up to one block or one page of payloads.
 const MAX_BULK_READ_COUNT: usize = 64;
 /// Event streams stay open, so they have a limit of their own and cannot starve other reads.
 const MAX_STREAM_COUNT: usize = 64;
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The remaining capacity. A permit returns its share when it is dropped.
 pub(super) struct Admission {
@@ -79,9 +73,6 @@ impl Admission {
         payloads: impl Iterator<Item = &'a Bytes>,
         body_permit: OwnedSemaphorePermit,
     ) -> Result<[OwnedSemaphorePermit; 3], ApiError> {
-        if self.settler.is_stalled() {
-            return Err(ApiError::from_overload("transfers that wait for the network"));
-        }
         let (count, payload_bytes) =
             payloads.fold((0, 0), |(count, bytes), payload| (count + 1, bytes + payload.len()));
         let count = usize::min(count, self.max_pending_transfers as usize);
@@ -115,49 +106,44 @@ impl Admission {
         acquire_permits(&self.transfers, 1, "pending transfers")
     }
 
-    /// Reads the body, and reserves its bytes as they arrive, so that a stalled sender holds only
-    /// what it has sent.
+    /// Reads the JSON body of a submission, unless there is no capacity for one.
     pub(super) async fn read_body(
         &self,
         request: Request,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        let awaits_continue = request.headers().contains_key(header::EXPECT);
-        let mut body = request.into_body();
-        if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
-            if !awaits_continue {
-                discard_body(body).await;
-            }
-            return Err(build_size_error());
-        }
-        let Ok(result) = timeout(BODY_TIMEOUT, self.collect_body(&mut body)).await else {
-            let message = format!("the body did not arrive within {BODY_TIMEOUT:?}");
-            return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message));
-        };
-        if result.is_err() {
-            discard_body(body).await;
-        }
-        result
+        self.admit_request(request, MAX_JSON_BYTES).await
     }
 
-    async fn collect_body(
+    /// Like [`Self::read_body`] for an ISO 20022 message.
+    pub(super) async fn read_message(
         &self,
-        body: &mut Body,
+        request: Request,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
+        self.admit_request(request, MAX_MESSAGE_BYTES).await
+    }
+
+    async fn admit_request(
+        &self,
+        request: Request,
+        max_bytes: usize,
+    ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
+        if let Err(error) = self.check_capacity() {
+            discard_request(request);
+            return Err(error);
+        }
         let reserve_bytes =
             |count| acquire_permits(&self.body_bytes, count, "pending request bytes");
-        let capacity = body.size_hint().lower().min(MAX_PREALLOCATED_BYTES) as usize;
-        let (mut bytes, mut permit) = (Vec::with_capacity(capacity), reserve_bytes(0)?);
-        while let Some(frame) = body.frame().await {
-            let frame = frame
-                .map_err(|error| ApiError::from_invalid_request(format!("broken body: {error}")))?;
-            let data = frame.into_data().unwrap_or_default();
-            if bytes.len() + data.len() > MAX_BODY_BYTES {
-                return Err(build_size_error());
-            }
-            permit.merge(reserve_bytes(data.len())?);
-            bytes.extend_from_slice(&data);
+        read_body(request, max_bytes, reserve_bytes).await
+    }
+
+    fn check_capacity(&self) -> Result<(), ApiError> {
+        if self.settler.is_stalled() {
+            return Err(ApiError::from_overload("transfers that wait for the network"));
         }
-        Ok((bytes.into_boxed_slice().into(), permit))
+        match self.transfers.available_permits() {
+            0 => Err(ApiError::from_overload("pending transfers")),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -168,16 +154,4 @@ fn acquire_permits(
 ) -> Result<OwnedSemaphorePermit, ApiError> {
     let permit = Arc::clone(semaphore).try_acquire_many_owned(count as u32);
     permit.map_err(|_| ApiError::from_overload(resource))
-}
-
-/// Closing a socket with unread data resets it, and the sender would never see the refusal.
-pub(super) async fn discard_body(mut body: Body) {
-    let drain = async { while let Some(Ok(_)) = body.frame().await {} };
-    timeout(DISCARD_TIMEOUT, drain).await.ok();
-}
-
-fn build_size_error() -> ApiError {
-    let message =
-        format!("the body exceeds {MAX_BODY_BYTES} bytes; split it into several requests");
-    ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
 }

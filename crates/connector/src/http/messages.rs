@@ -23,6 +23,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Service,
+    body::run_cpu_job,
     error::ApiError,
     extract::{Query, parse_json},
     link_request::{LegRequest, parse_legs},
@@ -209,9 +210,14 @@ fn extract_xml(body: Bytes) -> Result<MessageBody, String> {
     parse_json::<MessageRequest>(&body).map(|request| (request.xml.into(), request.legs))
 }
 
+fn render_document(report: &StatusReport) -> Vec<u8> {
+    // A status takes about as long as 64 bytes of a message.
+    run_cpu_job(64 * report.statuses.as_ref().map_or(0, Vec::len), || render_report(report))
+}
+
 fn build_xml_response(report: StatusReport) -> Response {
     let status = if report.statuses.is_ok() { StatusCode::OK } else { StatusCode::BAD_REQUEST };
-    (status, [(header::CONTENT_TYPE, "application/xml")], render_report(&report)).into_response()
+    (status, [(header::CONTENT_TYPE, "application/xml")], render_document(&report)).into_response()
 }
 
 async fn settle_message(
@@ -221,8 +227,9 @@ async fn settle_message(
     extract_message: fn(Bytes) -> Result<MessageBody, String>,
     purpose: Purpose,
 ) -> Result<StatusReport, ApiError> {
-    let (body, permit) = service.admission.read_body(request).await?;
-    let (body, legs) = extract_message(body).map_err(ApiError::from_invalid_request)?;
+    let (body, permit) = service.admission.read_message(request).await?;
+    let (body, legs) = run_cpu_job(body.len(), || extract_message(body))
+        .map_err(ApiError::from_invalid_request)?;
     let link_legs = match (legs, purpose) {
         (Some(legs), _) => Some(Box::pin(resolve_legs(&service, &legs)).await?),
         (None, Purpose::Submit { is_linked: true, .. }) => Some(Vec::new()),
@@ -230,7 +237,8 @@ async fn settle_message(
     };
     let (member, bytes) = (service.client.get_member(), body.clone());
     let prepare = move |configuration: &Configuration| {
-        let mut message = PreparedMessage::new(configuration, member, &bytes);
+        let mut message =
+            run_cpu_job(bytes.len(), || PreparedMessage::new(configuration, member, &bytes));
         match (purpose, &link_legs) {
             (Purpose::Resolve, _) => message.expire_transactions(),
             (_, Some(legs)) => message.link_transactions(legs.clone()),
@@ -290,7 +298,7 @@ impl From<&StatusReport> for MessageResult {
             group_status: report.get_group_code(),
             rejection: report.statuses.as_ref().err().map(RejectionView::from),
             transactions: report.statuses.iter().flatten().map(TransactionResult::from).collect(),
-            xml: String::from_utf8_lossy(&render_report(report)).into(),
+            xml: String::from_utf8_lossy(&render_document(report)).into(),
         }
     }
 }

@@ -39,9 +39,7 @@ pub(super) async fn handle_request(
             next.run(request).await
         }
         Err(Refusal::Credentials(message)) => refuse_credentials(message),
-        Err(Refusal::Scope(scope, granted)) => {
-            Box::pin(refuse_scope(request.into_body(), scope, granted)).await
-        }
+        Err(Refusal::Scope(scope, granted)) => refuse_scope(request, scope, granted),
     };
     record.record_status(response.status());
     // A proxy may otherwise cache a 404, and repeat it after the transfer has settled.

@@ -59,7 +59,11 @@ fn add_shared_responses(operation: &mut Operation) {
         (true, "401", "The bearer token is missing or wrong"),
         (true, "403", "The token lacks the scope; this request sent nothing"),
         (has_body, "408", "The body did not arrive within 30 s; this request sent nothing"),
-        (has_body, "413", "The body exceeds 8 MiB; this request sent nothing"),
+        (
+            has_body,
+            "413",
+            "The body exceeds 8 MiB, or a message 256 MiB; this request sent nothing",
+        ),
         (has_body, "429", "Overloaded; this request sent nothing. Retry after Retry-After"),
     ] {
         if is_possible {

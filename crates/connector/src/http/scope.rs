@@ -3,12 +3,12 @@
 use std::{fmt, str::FromStr};
 
 use axum::{
-    body::Body,
+    extract::Request,
     http::StatusCode,
     response::{IntoResponse, Response},
 };
 
-use super::{admission::discard_body, error::ApiError};
+use super::{body::discard_request, error::ApiError};
 
 /// A class of routes. No scope implies another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,9 +79,9 @@ impl fmt::Display for Scopes {
     }
 }
 
-/// Returns the response to a request with `body`, whose token lacks `scope`.
-pub(super) async fn refuse_scope(body: Body, scope: Scope, granted: Scopes) -> Response {
-    discard_body(body).await;
+/// Returns the response to `request`, whose token lacks `scope`.
+pub(super) fn refuse_scope(request: Request, scope: Scope, granted: Scopes) -> Response {
+    discard_request(request);
     let message =
         format!("the route needs the scope {}, but the token has only {granted}", scope.get_name());
     ApiError::new(StatusCode::FORBIDDEN, "forbidden", message).into_response()

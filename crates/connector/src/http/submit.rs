@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Service,
+    body::run_cpu_job,
     error::ApiError,
     extract::{Path, Query, parse_path_id},
     link_request::{LinkRequest, parse_link},
@@ -201,7 +202,9 @@ async fn settle_request(
 ) -> Result<Vec<(TransferId, TransferResult)>, ApiError> {
     let (body, permit) = service.admission.read_body(request).await?;
     let (service, member) = (Arc::clone(service), service.client.get_member());
-    let check = move |configuration: &Configuration| parse_body(configuration, member, &body);
+    let check = move |configuration: &Configuration| {
+        run_cpu_job(body.len(), || parse_body(configuration, member, &body))
+    };
     let configuration = service.get_configuration();
     let checked = match check(&configuration) {
         Err(RequestError { message, unresolved_ids: None }) => {

@@ -140,3 +140,17 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_message_has_up_to_100_000_transactions() {
+    let start = PACS008.find("<CdtTrfTxInf>").unwrap();
+    let end = PACS008.find("</FIToFICstmrCdtTrf>").unwrap();
+    let count_transactions = |count: usize| {
+        let head = PACS008[..start].replace("<NbOfTxs>1", &format!("<NbOfTxs>{count}"));
+        let text = head + &PACS008[start..end].repeat(count) + &PACS008[end..];
+        Message::parse(text.as_bytes()).map(|message| message.transactions.len())
+    };
+    assert_eq!(count_transactions(100_000), Ok(100_000));
+    let expected = MessageError::LimitExceeded { name: "transactions", limit: 100_000 };
+    assert_eq!(count_transactions(100_001), Err(expected));
+}

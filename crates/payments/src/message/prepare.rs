@@ -3,13 +3,18 @@
 use std::{collections::HashSet, mem::take};
 
 use bytes::Bytes;
-use pelham_iso20022::{Message, MessageError, Reason, Rejection, Routing, Transaction};
+use pelham_iso20022::{
+    MAX_MESSAGE_BYTES, Message, MessageError, Reason, Rejection, Routing, Transaction,
+};
 use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId};
 
 use super::transaction::PreparedTransaction;
 
-/// Splitting repeats the envelope in every payload, so their total needs its own limit.
-const MAX_TOTAL_PAYLOAD_BYTES: usize = 32 * 1024 * 1024;
+/// Splitting repeats the envelope in every payload, so their total needs its own limit: this
+/// much, plus [`MAX_PAYLOAD_FACTOR`] times the message, up to [`MAX_TOTAL_PAYLOAD_BYTES`].
+const BASE_PAYLOAD_BYTES: usize = 32 << 20;
+const MAX_PAYLOAD_FACTOR: usize = 8;
+const MAX_TOTAL_PAYLOAD_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 
 /// Checks each transaction of `message`, which was parsed from `bytes`, as a payment by `signer`.
 /// Takes the transactions out of `message`.
@@ -59,6 +64,7 @@ fn build_payloads<'a, 'input>(
     bytes: &Bytes,
     extract_transaction: fn(&'a Message<'input>, usize) -> [&'a [u8]; 3],
 ) -> Result<Vec<Result<Bytes, Rejection>>, MessageError> {
+    let limit = MAX_TOTAL_PAYLOAD_BYTES.min(BASE_PAYLOAD_BYTES + MAX_PAYLOAD_FACTOR * bytes.len());
     let mut total_bytes = 0;
     let build_payload = |index| {
         let parts = extract_transaction(message, index);
@@ -67,9 +73,11 @@ fn build_payloads<'a, 'input>(
             return Ok(Err(rejection));
         }
         total_bytes += length;
-        if total_bytes > MAX_TOTAL_PAYLOAD_BYTES {
-            let (name, limit) = ("bytes in all of its payloads", MAX_TOTAL_PAYLOAD_BYTES);
-            return Err(MessageError::LimitExceeded { name, limit });
+        if total_bytes > limit {
+            return Err(MessageError::LimitExceeded {
+                name: "bytes in all of its payloads",
+                limit,
+            });
         }
         Ok(Ok(if message.transactions.len() == 1 { bytes.clone() } else { parts.concat().into() }))
     };
