@@ -103,6 +103,8 @@ impl Submission {
                 }
             }
         };
-        self.watch_sending(self.run_until_deadline(read)).await?
+        // Only a refusal needs a new poll, so a slow one must not hold up other submissions.
+        let read = self.run_until_deadline(read);
+        if max_age.is_zero() { read.await? } else { self.watch_precondition(read).await? }
     }
 }

@@ -127,7 +127,7 @@ async fn find_element(
     }
     // An absence counts only in a configuration that was the newest during this request.
     let read = || submission.get_client().fetch_recent_configuration(submission.get_age());
-    let configuration = submission.watch_sending(submission.run_read(READ_WEIGHT, read)).await?;
+    let configuration = submission.run_read(READ_WEIGHT, read).await?;
     Ok(get_element(&configuration))
 }
 

@@ -1,11 +1,13 @@
-//! Counts the submissions that have waited long for the client to admit them.
+//! Detects a long wait for what every submission needs before it reaches the client's window.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use pelham_client::Overload;
 use tokio::time::timeout;
 
 /// The wait from which a submission is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct StallMonitor {
@@ -14,18 +16,21 @@ pub(crate) struct StallMonitor {
 }
 
 impl StallMonitor {
-    pub fn is_stalled(&self) -> bool {
-        Arc::strong_count(&self.token) > 1
+    /// Fails while any submission is stalled.
+    pub fn check_stall(&self) -> Result<(), Overload> {
+        (Arc::strong_count(&self.token) == 1)
+            .then_some(())
+            .ok_or(Overload { retry_after: RETRY_AFTER })
     }
 
-    /// Awaits `sending`, which is stalled from [`STALL_TIMEOUT`] until it ends.
-    pub async fn watch_sending<T>(&self, sending: impl Future<Output = T>) -> T {
-        let mut sending = pin!(sending);
-        if let Ok(output) = timeout(STALL_TIMEOUT, &mut sending).await {
+    /// Awaits `precondition`, which is stalled from [`STALL_TIMEOUT`] until it ends.
+    pub async fn watch_precondition<T>(&self, precondition: impl Future<Output = T>) -> T {
+        let mut precondition = pin!(precondition);
+        if let Ok(output) = timeout(STALL_TIMEOUT, &mut precondition).await {
             return output;
         }
         let _token = Arc::clone(&self.token);
-        sending.await
+        precondition.await
     }
 }
 
@@ -40,10 +45,10 @@ mod tests {
         let monitor = StallMonitor::default();
         let probe_stall = async |delay| {
             sleep(delay).await;
-            monitor.is_stalled()
+            monitor.check_stall().is_err()
         };
         let ((), is_stalled_before, is_stalled_during, is_stalled_after) = tokio::join!(
-            monitor.watch_sending(sleep(2 * STALL_TIMEOUT)),
+            monitor.watch_precondition(sleep(2 * STALL_TIMEOUT)),
             probe_stall(STALL_TIMEOUT / 2),
             probe_stall(STALL_TIMEOUT * 3 / 2),
             probe_stall(STALL_TIMEOUT * 5 / 2),

@@ -13,8 +13,8 @@ use std::{
 use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use pelham_client::{
-    CertifiedEntry, Client, Cursor, Lookup, PendingTransfer, ReadError, ReadOptions, Transfer,
-    TransferContent, TransferResult,
+    CertifiedEntry, Client, Cursor, Lookup, Overload, PendingTransfer, ReadError, ReadOptions,
+    Transfer, TransferContent, TransferResult,
 };
 use pelham_iso20022::IdElement;
 use pelham_types::{AccountId, Configuration, Header, Height, TransferId};
@@ -124,9 +124,10 @@ impl Settler {
         Self { is_aborted: true, ..self }
     }
 
-    /// Returns whether a submission has waited for over two seconds to send, and still does.
-    pub fn is_stalled(&self) -> bool {
-        self.stall_monitor.is_stalled()
+    /// Fails while a new submission would wait: for the client's window, or for a configuration or a
+    /// migration for which another one has waited for two seconds.
+    pub fn check_capacity(&self) -> Result<(), Overload> {
+        self.stall_monitor.check_stall().and_then(|()| self.client.check_capacity())
     }
 
     /// Returns the tracker, which also learns the heights of all results.
@@ -224,15 +225,16 @@ impl Submission {
         Some(*self.deadline.lock()).filter(|deadline| Instant::now() < *deadline)
     }
 
-    /// Awaits `sending`, and makes [`Settler::is_stalled`] true if that takes long.
-    pub(crate) async fn watch_sending<T>(&self, sending: impl Future<Output = T>) -> T {
-        self.settler.stall_monitor.watch_sending(sending).await
+    /// Awaits `precondition`, which every submission needs. If that takes long,
+    /// [`Settler::check_capacity`] fails.
+    pub(crate) async fn watch_precondition<T>(&self, precondition: impl Future<Output = T>) -> T {
+        self.settler.stall_monitor.watch_precondition(precondition).await
     }
 
     /// Submits all of `transfers`, and returns their results in the same order.
     pub async fn settle_transfers(&self, transfers: Vec<Transfer>) -> Vec<TransferResult> {
         let start_transfers = stream::iter(transfers).then(|item| self.start_transfer(item));
-        let pending: Vec<_> = self.watch_sending(start_transfers.collect()).await;
+        let pending: Vec<_> = start_transfers.collect().await;
         let results = stream::iter(pending).map(|item| self.finish_transfer(item));
         results.buffered(MAX_CONCURRENT_CONFLICTS).boxed().collect().await
     }
@@ -326,7 +328,7 @@ impl Submission {
                 }
                 sleep(TIME_POLL_INTERVAL).await;
             }
-            *known = Some(self.watch_sending(self.fetch_latest_header()).await?);
+            *known = Some(self.fetch_latest_header().await?);
         }
         Ok(())
     }
@@ -364,7 +366,7 @@ impl Ledger for Submission {
     async fn submit_transfer(&self, transfer: Transfer) -> TransferResult {
         // Boxed, so that a transaction is small while it waits for its certificate.
         let guard = self.sending_lock.lock().await;
-        let pending = Box::pin(self.watch_sending(self.start_transfer(transfer))).await;
+        let pending = Box::pin(self.start_transfer(transfer)).await;
         drop(guard);
         self.wait_for_result(pending).await
     }

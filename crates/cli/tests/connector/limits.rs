@@ -307,50 +307,49 @@ fn stalled_uploads_do_not_block_submissions() {
 }
 
 #[test]
-fn a_batch_that_waits_during_an_overload_ends_at_the_timeout() {
+fn an_overload_refuses_new_batches_unread_and_ends_admitted_ones_at_the_timeout() {
     let mut cluster = TestCluster::start_with_small_polls();
     let connector = TestConnector::start(&cluster, 0, "--timeout 6");
     let build_transfer = |id| json!({"id": id, "creditor": 1, "amount": "1", "currency": "EUR"});
     connector.post_body("/v1/transfers", build_transfer("timely")).expect_json(200);
     cluster.kill_validators(3..6);
-    wait_until("a batch has waited for an overload", || {
-        send_batch_during_overload(&connector).then_some(())
-    });
-}
-
-/// Checks the response to a batch that follows overdue transfers. Returns whether the batch was
-/// admitted and then stalled. On a busy machine the overdue ones can stall first, or end too soon.
-fn send_batch_during_overload(connector: &TestConnector) -> bool {
-    let batch = build_batch(10_000, 512).to_string();
-    let overdue = build_batch(3000, 512).to_string().replace("T-", "overdue-");
-    thread::scope(|scope| {
-        // A backlog of overdue transfers makes the client admit no others.
-        let first = scope.spawn(|| connector.post_body("/v1/batches", overdue).expect_json(200));
-        wait_until("the first batch is admitted", || {
-            (first.is_finished() || read_gauge(connector, "pending_transfers") == 3000)
-                .then_some(())
-        });
-        thread::sleep(Duration::from_secs(3));
-        let started_at = Instant::now();
-        let second = scope.spawn(|| (connector.post_once("/v1/batches", batch), Instant::now()));
-        let was_stalled = wait_until("the second batch stalls or ends", || {
-            let is_stalled = connector.post_once("/v1/batches", build_batch(0, 0)).status == 429;
-            (is_stalled || second.is_finished()).then_some(is_stalled)
-        });
-        let (stalled_at, (response, ended_at)) = (Instant::now(), second.join().unwrap());
-        if response.status == 429 {
+    // Together they exceed the client's window. A batch that arrives after that is refused.
+    let batches = ["A-", "B-", "C-"].map(|x| build_batch(10_000, 512).to_string().replace("T-", x));
+    let headers = format!("content-length: {}\r\nconnection: close\r\n", batches[0].len());
+    let open_upload =
+        || send_head(&connector, "POST /v1/batches", &format!("{headers}expect: 100-continue\r\n"));
+    let uploads = [(); 3].map(|()| open_upload());
+    assert!(uploads.iter().all(|socket| read_status(socket) == 100));
+    let finish_upload = |mut socket: &TcpStream, batch: &str| {
+        let (started_at, mut response) = (Instant::now(), String::new());
+        socket.write_all(batch.as_bytes()).unwrap();
+        let sent_at = Instant::now();
+        socket.read_to_string(&mut response).unwrap();
+        if response.starts_with("HTTP/1.1 429") {
             return false;
         }
-        let (elapsed, stall_time) = (ended_at - started_at, ended_at - stalled_at);
-        assert!(elapsed >= Duration::from_secs(6), "{elapsed:?} is less than the timeout");
-        assert!(elapsed < Duration::from_secs(17), "{elapsed:?} is about three timeouts or more");
-        // A stall begins after a wait of 2 s, so 4 s remain of one timeout, and 10 s of two.
-        assert!(stall_time < Duration::from_secs(9), "the batch was stalled for {stall_time:?}");
-        let response = response.expect_json(200);
-        let results = response["results"].as_array().unwrap();
-        assert_eq!(results.iter().filter(|result| result["outcome"] == "unknown").count(), 10_000);
-        was_stalled
-    })
+        assert!(started_at.elapsed() >= Duration::from_secs(6), "it ended before the timeout");
+        assert!(sent_at.elapsed() < Duration::from_secs(12), "it took two timeouts or more");
+        assert_eq!(response.matches(r#""outcome":"unknown""#).count(), 10_000, "{response:.300}");
+        true
+    };
+    thread::scope(|scope| {
+        let tasks = [0, 1, 2].map(|index| {
+            let (socket, batch) = (&uploads[index], &batches[index]);
+            scope.spawn(move || finish_upload(socket, batch))
+        });
+        wait_until("a request is refused", || (read_status(&open_upload()) == 429).then_some(()));
+        // The refusal does not wait for the body.
+        let mut refusal = [0; 1024];
+        let length =
+            send_head(&connector, "POST /v1/batches", &headers).read(&mut refusal).unwrap();
+        let refusal = String::from_utf8_lossy(&refusal[..length]);
+        assert!(
+            refusal.starts_with("HTTP/1.1 429") && refusal.contains("retry-after: "),
+            "{refusal}"
+        );
+        assert!(tasks.map(|task| task.join().unwrap()).contains(&true), "no batch was admitted");
+    });
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! Bounds on the memory that requests hold. What exceeds a bound gets 429 and is never queued.
-//! So does a submission while an overload of the client stalls an earlier one.
+//! Refuses with 429 what cannot be served, and queues nothing. The client's window decides how many
+//! transfers settle in time. The limits here only bound the memory and CPU time that requests hold.
 
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use tokio::{
 };
 
 use super::{
+    backlog::is_backlog_excessive,
     body::{MAX_JSON_BYTES, discard_request, read_body},
     error::ApiError,
     response::ResponsePermit,
@@ -103,6 +104,7 @@ impl Admission {
     }
 
     pub(super) fn reserve_one_transfer(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        self.check_capacity()?;
         acquire_permits(&self.transfers, 1, "pending transfers")
     }
 
@@ -133,12 +135,15 @@ impl Admission {
         }
         let reserve_bytes =
             |count| acquire_permits(&self.body_bytes, count, "pending request bytes");
-        read_body(request, max_bytes, reserve_bytes).await
+        let body = read_body(request, max_bytes, reserve_bytes).await?;
+        // Many requests may have passed the first check while their bodies were on the way.
+        self.check_capacity().map(|()| body)
     }
 
     fn check_capacity(&self) -> Result<(), ApiError> {
-        if self.settler.is_stalled() {
-            return Err(ApiError::from_overload("transfers that wait for the network"));
+        self.settler.check_capacity()?;
+        if is_backlog_excessive() {
+            return Err(ApiError::from_overload("requests for this connector's cores"));
         }
         match self.transfers.available_permits() {
             0 => Err(ApiError::from_overload("pending transfers")),

@@ -5,7 +5,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use pelham_client::ReadError;
+use pelham_client::{Overload, ReadError};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -17,6 +17,9 @@ use pelham_payments::settlement::shorten_message;
 pub(super) struct ApiError {
     #[serde(skip)]
     status: StatusCode,
+    /// The `Retry-After` of a 429 or 503.
+    #[serde(skip)]
+    retry_after_s: u32,
     /// A stable name for programs.
     #[schema(example = "invalid_request")]
     error: &'static str,
@@ -29,7 +32,8 @@ pub(super) struct ApiError {
 
 impl ApiError {
     pub(super) fn new(status: StatusCode, error: &'static str, message: impl Into<String>) -> Self {
-        Self { status, error, message: shorten_message(message.into()), outcome: None }
+        let message = shorten_message(message.into());
+        Self { status, retry_after_s: 1, error, message, outcome: None }
     }
 
     pub(super) fn from_absence(message: String) -> Self {
@@ -59,6 +63,13 @@ impl ApiError {
     }
 }
 
+impl From<Overload> for ApiError {
+    fn from(Overload { retry_after }: Overload) -> Self {
+        let retry_after_s = (retry_after.as_secs_f64().ceil() as u32).max(1);
+        Self { retry_after_s, ..Self::from_overload("transfers that wait for the network") }
+    }
+}
+
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
         match error {
@@ -72,16 +83,18 @@ impl From<ReadError> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let status = self.status;
+        let Self { status, retry_after_s, .. } = self;
         let mut response = (status, Json(self)).into_response();
         let (name, value) = match status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                (header::RETRY_AFTER, "1")
+                (header::RETRY_AFTER, retry_after_s.into())
             }
-            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+            StatusCode::UNAUTHORIZED => {
+                (header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))
+            }
             _ => return response,
         };
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response.headers_mut().insert(name, value);
         response
     }
 }

@@ -21,6 +21,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+use super::backlog::QueuedRequest;
+
 /// The time for which a consumer may accept nothing. Its connection or HTTP/2 stream then ends.
 pub(super) const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most bytes that the server gets at a time for a slow consumer: one HTTP/2 frame.
@@ -131,8 +133,9 @@ impl StreamExecutor {
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
     fn execute(&self, stream: F) {
-        let slow_progress_at = self.slow_progress_at.clone();
+        let (slow_progress_at, queued) = (self.slow_progress_at.clone(), QueuedRequest::new());
         tokio::spawn(SENDING_SINCE.scope(Cell::new(None), async move {
+            drop(queued);
             let (mut stream, mut timer) = (pin!(stream), pin!(sleep(WRITE_TIMEOUT)));
             let poll_stream = |context: &mut Context<'_>| {
                 let previous = SENDING_SINCE.with(Cell::get);

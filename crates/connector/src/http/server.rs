@@ -57,6 +57,8 @@ const MAX_CONNECTION_COUNT: u64 = 20_000;
 const RESERVED_DESCRIPTOR_COUNT: u64 = 1024;
 /// The most pending requests on one HTTP/2 connection.
 const MAX_CONCURRENT_STREAMS: u32 = 2048;
+/// Lets each of them have a body of 2 KiB on the way. Flow control would hide their backlog.
+const RECEIVE_WINDOW_BYTES: u32 = MAX_CONCURRENT_STREAMS << 11;
 /// The start of HTTP/2's connection preface, and of no route's method.
 const HTTP2_PREFIX: &[u8] = b"PR";
 const BACKLOG_LENGTH: u32 = 4096;
@@ -287,6 +289,7 @@ async fn serve_http(
         let connection = http2::Builder::new(StreamExecutor::new())
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             // What is in this buffer holds no permit.
             .max_send_buf_size(CHUNK_BYTES)
             .keep_alive_interval(WRITE_TIMEOUT)

@@ -53,7 +53,7 @@ pub(crate) async fn find_element(
         Ok(IdElement::ALL.into_iter().find(|x| Some(ELEMENT_CODES[*x as usize]) == code))
     };
     let read = submission.run_until_deadline(cell.get_or_try_init(read_element));
-    submission.watch_sending(read).await.ok_or(Unavailable)?.copied()
+    read.await.ok_or(Unavailable)?.copied()
 }
 
 /// Returns whether a summary states that the member sent no message before its first registration.

@@ -147,7 +147,7 @@ impl Pass {
             let mut progress = state.progress.lock().await;
             self.ensure_marker(submission, &mut progress).await
         };
-        let migration = submission.watch_sending(submission.run_until_deadline(migration));
+        let migration = submission.watch_precondition(submission.run_until_deadline(migration));
         Box::pin(migration).await.ok_or(Unavailable)?
     }
 
