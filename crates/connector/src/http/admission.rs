@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::{
-    backlog::is_backlog_excessive,
+    backlog::must_refuse_submission,
     body::{MAX_JSON_BYTES, discard_request, read_body},
     error::ApiError,
     response::ResponsePermit,
@@ -129,7 +129,11 @@ impl Admission {
         request: Request,
         max_bytes: usize,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        if let Err(error) = self.check_capacity() {
+        let capacity = self.check_capacity().and_then(|()| match must_refuse_submission() {
+            true => Err(ApiError::from_overload("requests for this connector's cores")),
+            false => Ok(()),
+        });
+        if let Err(error) = capacity {
             discard_request(request);
             return Err(error);
         }
@@ -142,9 +146,6 @@ impl Admission {
 
     fn check_capacity(&self) -> Result<(), ApiError> {
         self.settler.check_capacity()?;
-        if is_backlog_excessive() {
-            return Err(ApiError::from_overload("requests for this connector's cores"));
-        }
         match self.transfers.available_permits() {
             0 => Err(ApiError::from_overload("pending transfers")),
             _ => Ok(()),

@@ -2,6 +2,9 @@
 //!
 //! They then wait for their first poll, ahead of the client's own tasks. The client's window cannot
 //! see them. Only HTTP/2 needs this, because an HTTP/1.1 connection has one request at a time.
+//!
+//! A refusal takes a quarter of the CPU time of a payment, so a flood could turn all of it into refusals.
+//! Some requests are therefore always admitted, and the sockets are not read while the backlog is long.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -13,6 +16,10 @@ use tokio::{runtime::Handle, time::Instant};
 
 /// The requests that one thread checks in about 20 ms.
 const MAX_REQUESTS_PER_THREAD: usize = 256;
+/// From this many, no socket is read.
+const PAUSE_REQUESTS_PER_THREAD: usize = 2 * MAX_REQUESTS_PER_THREAD;
+/// One in this many requests of an excess is admitted, so payments keep over half of the CPU time.
+const ADMISSION_INTERVAL: usize = 4;
 /// A shorter excess is a burst or follows a pause, and is served.
 const MIN_EXCESS_TIME: Duration = Duration::from_millis(250);
 /// An excess has ended if it was not seen for this long.
@@ -51,12 +58,23 @@ impl Excess {
     }
 }
 
-/// Returns whether a submission must be refused, which takes a fifth of the CPU time of settling it.
-pub(super) fn is_backlog_excessive() -> bool {
-    let count = QUEUED_COUNT.load(Relaxed);
-    count > MAX_REQUESTS_PER_THREAD
-        && count > MAX_REQUESTS_PER_THREAD * Handle::current().metrics().num_workers()
+/// Returns whether a new submission must be refused.
+pub(super) fn must_refuse_submission() -> bool {
+    static EXCESS_COUNT: AtomicUsize = AtomicUsize::new(0);
+    exceeds_backlog(MAX_REQUESTS_PER_THREAD)
         && EXCESS.lock().record_time(Instant::now())
+        && !EXCESS_COUNT.fetch_add(1, Relaxed).is_multiple_of(ADMISSION_INTERVAL)
+}
+
+/// Returns whether further requests must wait in their sockets.
+pub(super) fn must_pause_reads() -> bool {
+    exceeds_backlog(PAUSE_REQUESTS_PER_THREAD)
+}
+
+fn exceeds_backlog(requests_per_thread: usize) -> bool {
+    let count = QUEUED_COUNT.load(Relaxed);
+    count > requests_per_thread
+        && count > requests_per_thread * Handle::current().metrics().num_workers()
 }
 
 #[cfg(test)]

@@ -28,9 +28,10 @@ use tokio::{
     time::{Sleep, sleep},
 };
 
-use super::response::WRITE_TIMEOUT;
+use super::{backlog::must_pause_reads, response::WRITE_TIMEOUT};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const READ_PAUSE: Duration = Duration::from_millis(2);
 
 pub(super) struct CallerSocket {
     stream: TcpStream,
@@ -38,11 +39,13 @@ pub(super) struct CallerSocket {
     needs_user_timeout: Arc<AtomicBool>,
     /// Exists while `stream` is not writable. It stays elapsed until the send buffer is full again.
     retry_timer: Option<Pin<Box<Sleep>>>,
+    /// Exists while the backlog of requests pauses reads.
+    pause_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl CallerSocket {
     pub fn new(stream: TcpStream, needs_user_timeout: Arc<AtomicBool>) -> Self {
-        Self { stream, needs_user_timeout, retry_timer: None }
+        Self { stream, needs_user_timeout, retry_timer: None, pause_timer: None }
     }
 }
 
@@ -52,6 +55,11 @@ impl AsyncRead for CallerSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        while must_pause_reads() {
+            let start_timer = || Box::pin(sleep(READ_PAUSE));
+            ready!(self.pause_timer.get_or_insert_with(start_timer).as_mut().poll(context));
+            self.pause_timer = None;
+        }
         Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
