@@ -80,7 +80,7 @@ impl Admission {
         let excess_bytes = usize::saturating_sub(payload_bytes, body_permit.num_permits());
         Ok([
             acquire_permits(&self.transfers, count, "pending transfers")?,
-            acquire_permits(&self.body_bytes, excess_bytes, "pending request bytes")?,
+            self.reserve_bytes(excess_bytes)?,
             body_permit,
         ])
     }
@@ -104,19 +104,27 @@ impl Admission {
     }
 
     pub(super) fn reserve_one_transfer(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        self.check_capacity()?;
         acquire_permits(&self.transfers, 1, "pending transfers")
     }
 
-    /// Reads the JSON body of a submission, unless there is no capacity for one.
+    /// Reads the JSON body of a request that an overload of payments must not hold up, such as a freeze
+    /// or an answer to a reservation.
     pub(super) async fn read_body(
+        &self,
+        request: Request,
+    ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
+        read_body(request, MAX_JSON_BYTES, |count| self.reserve_bytes(count)).await
+    }
+
+    /// Reads the JSON body of new payments, unless there is no capacity for one.
+    pub(super) async fn read_payments(
         &self,
         request: Request,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
         self.admit_request(request, MAX_JSON_BYTES).await
     }
 
-    /// Like [`Self::read_body`] for an ISO 20022 message.
+    /// Like [`Self::read_payments`] for an ISO 20022 message.
     pub(super) async fn read_message(
         &self,
         request: Request,
@@ -129,7 +137,8 @@ impl Admission {
         request: Request,
         max_bytes: usize,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        let capacity = self.check_capacity().and_then(|()| match must_refuse_submission() {
+        let check_window = || self.settler.check_capacity().map_err(ApiError::from);
+        let capacity = check_window().and_then(|()| match must_refuse_submission() {
             true => Err(ApiError::from_overload("requests for this connector's cores")),
             false => Ok(()),
         });
@@ -137,19 +146,13 @@ impl Admission {
             discard_request(request);
             return Err(error);
         }
-        let reserve_bytes =
-            |count| acquire_permits(&self.body_bytes, count, "pending request bytes");
-        let body = read_body(request, max_bytes, reserve_bytes).await?;
+        let body = read_body(request, max_bytes, |count| self.reserve_bytes(count)).await?;
         // Many requests may have passed the first check while their bodies were on the way.
-        self.check_capacity().map(|()| body)
+        check_window().map(|()| body)
     }
 
-    fn check_capacity(&self) -> Result<(), ApiError> {
-        self.settler.check_capacity()?;
-        match self.transfers.available_permits() {
-            0 => Err(ApiError::from_overload("pending transfers")),
-            _ => Ok(()),
-        }
+    fn reserve_bytes(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
+        acquire_permits(&self.body_bytes, count, "pending request bytes")
     }
 }
 

@@ -200,7 +200,7 @@ async fn settle_request(
     parse_body: BodyParser,
     wait: Option<bool>,
 ) -> Result<Vec<(TransferId, TransferResult)>, ApiError> {
-    let (body, permit) = service.admission.read_body(request).await?;
+    let (body, permit) = service.admission.read_payments(request).await?;
     let (service, member) = (Arc::clone(service), service.client.get_member());
     let check = move |configuration: &Configuration| {
         run_cpu_job(body.len(), || parse_body(configuration, member, &body))
