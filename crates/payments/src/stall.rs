@@ -1,9 +1,10 @@
-//! Detects a long wait for what every submission needs before it reaches the client's window.
+//! Detects the waits of submissions that the client's window does not refuse.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures_util::FutureExt;
 use pelham_client::Overload;
-use tokio::time::timeout;
+use tokio::{task::unconstrained, time::timeout};
 
 /// The wait from which a submission is stalled.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -13,14 +14,29 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct StallMonitor {
     /// Each stalled submission holds a clone, which a cancellation drops too.
     token: Arc<()>,
+    /// Each submission that waits for the client's window holds a clone.
+    queue_token: Arc<()>,
 }
 
 impl StallMonitor {
     /// Fails while any submission is stalled.
     pub fn check_stall(&self) -> Result<(), Overload> {
-        (Arc::strong_count(&self.token) == 1)
-            .then_some(())
-            .ok_or(Overload { retry_after: RETRY_AFTER })
+        check_token(&self.token)
+    }
+
+    /// Fails while any submission waits for the client's window.
+    pub fn check_queue(&self) -> Result<(), Overload> {
+        check_token(&self.queue_token)
+    }
+
+    /// Awaits `sending`, which is queued unless it ends at once.
+    pub async fn watch_sending<T>(&self, sending: impl Future<Output = T>) -> T {
+        let mut sending = pin!(unconstrained(sending));
+        if let Some(output) = (&mut sending).now_or_never() {
+            return output;
+        }
+        let _token = Arc::clone(&self.queue_token);
+        sending.await
     }
 
     /// Awaits `precondition`, which is stalled from [`STALL_TIMEOUT`] until it ends.
@@ -32,6 +48,10 @@ impl StallMonitor {
         let _token = Arc::clone(&self.token);
         precondition.await
     }
+}
+
+fn check_token(token: &Arc<()>) -> Result<(), Overload> {
+    (Arc::strong_count(token) == 1).then_some(()).ok_or(Overload { retry_after: RETRY_AFTER })
 }
 
 #[cfg(test)]

@@ -130,6 +130,12 @@ impl Settler {
         self.stall_monitor.check_stall().and_then(|()| self.client.check_capacity())
     }
 
+    /// Fails while a transfer waits for the client's window. Each submission has only one such
+    /// transfer, so the window cannot tell how many follow, and a further batch would queue behind all.
+    pub fn check_bulk_capacity(&self) -> Result<(), Overload> {
+        self.stall_monitor.check_queue()
+    }
+
     /// Returns the tracker, which also learns the heights of all results.
     pub fn get_heights(&self) -> &HeightTracker {
         &self.heights
@@ -245,7 +251,13 @@ impl Submission {
             return None;
         }
         legacy::wait_for_migration(self).await.ok()?;
-        self.run_until_deadline(self.get_client().submit(transfer.with_nonce())).await?.ok()
+        self.run_until_deadline(
+            self.settler
+                .stall_monitor
+                .watch_sending(self.get_client().submit(transfer.with_nonce())),
+        )
+        .await?
+        .ok()
     }
 
     /// Waits for the result of [`Self::start_transfer`]. A conflict holds the other payment.

@@ -3,10 +3,11 @@
 
 use std::sync::Arc;
 
-use axum::{Extension, extract::Request};
+use axum::{Extension, body::HttpBody, extract::Request};
 use bytes::Bytes;
 use pelham_iso20022::MAX_MESSAGE_BYTES;
 use pelham_payments::Settler;
+use pelham_types::MAX_PAYLOAD_BYTES;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
@@ -24,6 +25,8 @@ pub const DEFAULT_MAX_PENDING_TRANSFERS: u32 = 200_000;
 
 /// The largest message with its payloads, beside as many bytes of other requests.
 const MAX_PENDING_BODY_BYTES: usize = 3 * MAX_MESSAGE_BYTES;
+/// A longer body has several transfers, or a payload above the limit.
+const MAX_SINGLE_BODY_BYTES: u64 = 2 * MAX_PAYLOAD_BYTES as u64;
 /// Each holds up to one block or one page of payloads.
 const MAX_BULK_READ_COUNT: usize = 64;
 /// Event streams stay open, so they have a limit of their own and cannot starve other reads.
@@ -76,6 +79,9 @@ impl Admission {
     ) -> Result<[OwnedSemaphorePermit; 3], ApiError> {
         let (count, payload_bytes) =
             payloads.fold((0, 0), |(count, bytes), payload| (count + 1, bytes + payload.len()));
+        if count > 1 {
+            self.settler.check_bulk_capacity()?;
+        }
         let count = usize::min(count, self.max_pending_transfers as usize);
         let excess_bytes = usize::saturating_sub(payload_bytes, body_permit.num_permits());
         Ok([
@@ -137,7 +143,14 @@ impl Admission {
         request: Request,
         max_bytes: usize,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        let check_window = || self.settler.check_capacity().map_err(ApiError::from);
+        let is_bulk = request.body().size_hint().lower() > MAX_SINGLE_BODY_BYTES;
+        let check_window = || {
+            self.settler.check_capacity()?;
+            if is_bulk {
+                self.settler.check_bulk_capacity()?;
+            }
+            Ok(())
+        };
         let capacity = check_window().and_then(|()| match must_refuse_submission() {
             true => Err(ApiError::from_overload("requests for this connector's cores")),
             false => Ok(()),
