@@ -7,8 +7,8 @@
 use pelham_types::{Header, Height, Timing};
 
 use crate::config::{
-    BURST_TRANSFERS, MAX_RATED_LATENCY_FACTOR, MIN_WINDOW_TRANSFERS, RATED_PENDING_TRANSFERS,
-    get_target_latency_ms,
+    BURST_TRANSFERS, MAX_RATED_LATENCY_FACTOR, MIN_QUEUE_TRANSFERS, MIN_WINDOW_TRANSFERS,
+    RATED_PENDING_TRANSFERS, get_target_latency_ms,
 };
 
 /// The time constant of all estimates.
@@ -75,11 +75,21 @@ impl AdmissionWindow {
         self.full_until_ms = self.now_ms + self.target_latency_ms as u64;
     }
 
+    /// Returns whether gateways have recently had no room for much of the client's load.
+    pub fn is_network_full(&self) -> bool {
+        self.now_ms < self.full_until_ms
+    }
+
+    /// Returns the most transfers that should wait in the client, for their signature or for a gateway.
+    pub fn get_queue_size(&self) -> u64 {
+        (self.count_within_target(MEMORY_MS / 4.0) / 4.0).max(MIN_QUEUE_TRANSFERS) as u64
+    }
+
     /// Returns the most transfers that should be unanswered.
     pub fn get_size(&self) -> u64 {
         let latency_ms = self.latency_sum_ms / (self.answered_count + 1.0);
         let measured_count = self.count_within_target(latency_ms.clamp(MEMORY_MS / 4.0, MEMORY_MS));
-        if self.now_ms < self.full_until_ms {
+        if self.is_network_full() {
             return (measured_count + MIN_WINDOW_TRANSFERS) as u64;
         }
         // An attack raises the latency too, and a smaller window would not lower it again.

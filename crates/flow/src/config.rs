@@ -80,6 +80,9 @@ pub(crate) const MAX_RATED_LATENCY_FACTOR: f64 = 2.5;
 /// The further transfers that a client takes while receipts are prompt: 2 s of the largest bank, which
 /// thus needs no history.
 pub(crate) const BURST_TRANSFERS: f64 = 16_384.0;
+/// The transfers that may wait for their signature or for a gateway, unless a quarter of the measured
+/// window is more. It bounds what a client takes before the first sign of an overload.
+pub(crate) const MIN_QUEUE_TRANSFERS: f64 = 4096.0;
 /// Every client may have this many more, which moves the clients' windows toward equal sizes.
 pub(crate) const MIN_WINDOW_TRANSFERS: f64 = 128.0;
 

@@ -18,6 +18,10 @@ use crate::{Admission, Gateway, Recipient, Waiter, session::Requester, state::re
 /// The cost of receiving and answering any request, beyond its measured time.
 const REQUEST_COST: Duration = Duration::from_micros(20);
 
+fn get_receive_cost(size_bytes: usize) -> Duration {
+    Duration::from_nanos(SUBMISSION_BUDGET.byte_cost_ns * size_bytes as u64)
+}
+
 impl Gateway {
     pub(crate) async fn handle_submit(
         self: &Arc<Self>,
@@ -27,8 +31,7 @@ impl Gateway {
     ) {
         self.wait_for_budget(&requester).await;
         let transfer_count = bundle.iter_groups().count() as u64;
-        let receive_cost =
-            Duration::from_nanos(SUBMISSION_BUDGET.byte_cost_ns * payloads.len() as u64);
+        let receive_cost = get_receive_cost(payloads.len());
         let key = self.network.genesis_configuration.get_signing_key(&bundle);
         let check = match key == Some(requester.session.key) {
             true => {
@@ -94,6 +97,12 @@ impl Gateway {
         if !was_checking {
             self.check_signal.notify_one();
         }
+    }
+
+    pub(crate) async fn handle_probe(&self, requester: &Requester, size_bytes: usize) {
+        requester.send_message(&ServerMessage::Received);
+        self.charge_budget(requester, get_receive_cost(size_bytes));
+        self.wait_for_budget(requester).await;
     }
 
     /// Asks for the overdue bundles of standbys. A member beyond its share gets no repeated request.

@@ -130,6 +130,8 @@ pub enum ClientRequest {
     /// Like a `Header` without a height, but first waits up to 1 s for the certificates of the
     /// headers that the validator has signed. Another validator may have combined them already.
     SignedHeader,
+    /// Measures the client's uplink. Answered by `Received`.
+    Probe { padding: Bytes },
     /// Returns one account's balances, reserved amounts and controls at the highest certified height.
     Account { account: AccountId, min_height: Height },
 }
@@ -240,7 +242,7 @@ pub enum ServerMessage {
     /// These ids of the bundle have entries that the archive cannot provide. `ArchiveUnavailable`
     /// follows. The client sends the other ids in another bundle.
     ArchivedIds(Vec<TransferId>),
-    /// Tells a subscriber that all bytes of a `Submit` have arrived. Its other responses follow.
+    /// Tells a subscriber that all bytes of a `Submit` or `Probe` have arrived. Its other responses follow.
     Received,
     /// Answers `Clock`.
     Clock { time_ms: u64 },

@@ -24,9 +24,9 @@ pub enum GatewayEvent {
     Heartbeat { certified_height: Height, is_ready: bool },
     /// The gateway's validator has this tick now.
     Tick { tick_ms: u64 },
-    /// The gateway has acknowledged its oldest unacknowledged `Submit`.
+    /// The gateway has acknowledged its oldest unacknowledged `Submit` or `Probe`.
     Received,
-    /// The connection's `Submit` with this index, from 0, was not sent because its bundle was finished.
+    /// The connection's `Submit` or `Probe` with this index, from 0, was not sent because its bundle was finished.
     Skipped { submit_index: u64 },
     /// The standby gateway asks for the bundle.
     BundleRequest(BundleId),
@@ -38,7 +38,7 @@ pub enum GatewayEvent {
     Misbehaved,
 }
 
-/// What the driver must do. `Submit` and `Await` name only unfinished bundles and open connections.
+/// What the driver must do. Requests name only unfinished bundles and open connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the variants document their fields")]
 pub enum Action {
@@ -48,6 +48,8 @@ pub enum Action {
     Disconnect(ValidatorIndex),
     /// Make `gateway` a primary of `bundle`, for `reason`.
     Submit { bundle: BundleId, gateway: ValidatorIndex, reason: SubmitReason },
+    /// Send `gateway` a probe, because the upload of `bundle` is unacknowledged.
+    Probe { bundle: BundleId, gateway: ValidatorIndex },
     /// Make `gateway` a standby of `bundle`.
     Await { bundle: BundleId, gateway: ValidatorIndex },
 }

@@ -13,7 +13,11 @@ use pelham_types::{
     Height, MemberSet, Timing, ValidatorIndex, client_protocol::HEARTBEAT_INTERVAL,
 };
 
-use super::{Action, RouterConfig, approach_median, route::Route};
+use super::{
+    Action, BundleId, RouterConfig, approach_median,
+    route::Route,
+    upload_probe::{PROBE_WEIGHT, UploadSample},
+};
 
 /// The longest gap between the heartbeats of a responsive gateway.
 const MAX_GAP_MS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64 + 100;
@@ -52,6 +56,14 @@ enum Connection {
     },
 }
 
+#[derive(Clone, Copy)]
+struct Upload {
+    sent_at_ms: u64,
+    /// `None` for a probe.
+    bundle: Option<BundleId>,
+    weight: u32,
+}
+
 #[derive(Clone)]
 struct Gateway {
     connection: Connection,
@@ -59,9 +71,9 @@ struct Gateway {
     tick_ms: u64,
     /// A moving average over the bundles that it was sent.
     failure_rate: f64,
-    /// The time of each `Submit` that it has not acknowledged, by its index on the connection.
-    upload_times_ms: BTreeMap<u64, u64>,
-    /// The number of `Submit` requests on the current connection.
+    /// The uploads that it has not acknowledged, by its index on the connection.
+    uploads: BTreeMap<u64, Upload>,
+    /// The number of uploads on the current connection.
     submit_count: u64,
     /// A moving average over the bundles that it awaited: whether it asked for a timely one.
     false_request_rate: f64,
@@ -87,6 +99,8 @@ pub(super) struct GatewayPool {
     request_count: u64,
     now_ms: u64,
     median_ack_delay_ms: u64,
+    /// The shortest time to open a connection, which covers a few of the client's own round trips.
+    min_connect_ms: Option<u64>,
     /// The configured timing, with the tick that the gateways report.
     pub timing: Timing,
     pub verified_height: Height,
@@ -99,7 +113,7 @@ impl GatewayPool {
             connection: Connection::Closed { retry_at_ms: 0 },
             tick_ms: 0,
             failure_rate: INITIAL_FAILURE_RATE,
-            upload_times_ms: BTreeMap::new(),
+            uploads: BTreeMap::new(),
             submit_count: 0,
             false_request_rate: 0.0,
             max_upload_count: usize::MAX,
@@ -116,6 +130,7 @@ impl GatewayPool {
             responsive: Vec::new(),
             overtaken: MemberSet::default(),
             spread: 1,
+            min_connect_ms: None,
             request_count: 0,
             now_ms: 0,
             verified_height: 0,
@@ -139,7 +154,9 @@ impl GatewayPool {
     pub fn handle_heartbeat(&mut self, now_ms: u64, index: ValidatorIndex, height: Height) -> bool {
         let connection = Connection::Open { heard_at_ms: now_ms, height };
         let previous = std::mem::replace(&mut self.get_gateway_mut(index).connection, connection);
-        matches!(previous, Connection::Connecting { .. })
+        let Connection::Connecting { since_ms } = previous else { return false };
+        self.min_connect_ms = Some(self.min_connect_ms.unwrap_or(u64::MAX).min(now_ms - since_ms));
+        true
     }
 
     pub fn handle_tick(&mut self, index: ValidatorIndex, tick_ms: u64) {
@@ -156,16 +173,32 @@ impl GatewayPool {
         }
     }
 
-    pub fn handle_ack(&mut self, now_ms: u64, index: ValidatorIndex) {
+    /// Returns the acknowledged bundle, and what its upload shows about the client's link.
+    pub fn handle_ack(
+        &mut self,
+        now_ms: u64,
+        index: ValidatorIndex,
+    ) -> (Option<BundleId>, Option<UploadSample>) {
         let gateway = self.get_gateway_mut(index);
-        if let Some((_, sent_at_ms)) = gateway.upload_times_ms.pop_first() {
-            gateway.max_upload_count = gateway.max_upload_count.saturating_add(1);
-            approach_median(&mut self.median_ack_delay_ms, now_ms - sent_at_ms);
+        let Some((_, Upload { sent_at_ms, bundle, weight })) = gateway.uploads.pop_first() else {
+            return (None, None);
+        };
+        gateway.max_upload_count = gateway.max_upload_count.saturating_add(1);
+        let delay_ms = now_ms - sent_at_ms;
+        if bundle.is_some() {
+            approach_median(&mut self.median_ack_delay_ms, delay_ms);
         }
+        let prompt_ms = 2 * get_reordering_ms(self.timing) + self.min_connect_ms.unwrap_or(0) / 3;
+        let sample = (weight >= PROBE_WEIGHT).then(|| {
+            let excess_ms_per_weight =
+                delay_ms.saturating_sub(prompt_ms) as f64 / f64::from(weight);
+            UploadSample { sent_at_ms, excess_ms_per_weight }
+        });
+        (bundle, sample)
     }
 
     pub fn cancel_upload(&mut self, index: ValidatorIndex, submit_index: u64) {
-        self.get_gateway_mut(index).upload_times_ms.remove(&submit_index);
+        self.get_gateway_mut(index).uploads.remove(&submit_index);
     }
 
     /// Pauses the gateway for `retry_after_ms`, doubled for each earlier pause since a delivery.
@@ -181,7 +214,7 @@ impl GatewayPool {
 
     pub fn close_connection(&mut self, now_ms: u64, index: ValidatorIndex) {
         self.responsive.retain(|&other| other != index);
-        self.get_gateway_mut(index).upload_times_ms.clear();
+        self.get_gateway_mut(index).uploads.clear();
         self.get_gateway_mut(index).submit_count = 0;
         self.get_gateway_mut(index).tick_ms = 0;
         self.get_gateway_mut(index).connection =
@@ -217,8 +250,8 @@ impl GatewayPool {
 
     /// Returns whether the acknowledgement of a `Submit` from `sent_at_ms` or earlier is overdue.
     pub fn is_ack_overdue(&self, index: ValidatorIndex, sent_at_ms: u64) -> bool {
-        let since_ms = self.get_gateway(index).upload_times_ms.values().next();
-        since_ms.is_some_and(|&x| x <= sent_at_ms && x + self.get_ack_timeout_ms() < self.now_ms)
+        let since_ms = self.get_gateway(index).uploads.values().next().map(|x| x.sent_at_ms);
+        since_ms.is_some_and(|x| x <= sent_at_ms && x + self.get_ack_timeout_ms() < self.now_ms)
     }
 
     pub fn is_proven(&self, index: ValidatorIndex) -> bool {
@@ -242,11 +275,14 @@ impl GatewayPool {
         self.gateways.iter_mut().for_each(|gateway| gateway.false_request_rate *= decay);
     }
 
-    pub fn record_submission(&mut self, index: ValidatorIndex) {
+    /// Records the upload of `bundle`, or of a probe, whose bytes have `weight`.
+    pub fn record_upload(&mut self, index: ValidatorIndex, bundle: Option<BundleId>, weight: u32) {
         self.request_count += 1;
         let gateway = &mut self.gateways[usize::from(index)];
         gateway.submit_sequence = self.request_count;
-        gateway.upload_times_ms.insert(gateway.submit_count, self.now_ms);
+        gateway
+            .uploads
+            .insert(gateway.submit_count, Upload { sent_at_ms: self.now_ms, bundle, weight });
         gateway.submit_count += 1;
     }
 
@@ -360,8 +396,15 @@ impl GatewayPool {
         let best = self.iter_usable().take(self.spread).enumerate().filter(is_needed).map(|x| x.1);
         best.min_by_key(|&index| {
             let gateway = self.get_gateway(index);
-            (gateway.upload_times_ms.len(), gateway.submit_sequence)
+            (gateway.uploads.len(), gateway.submit_sequence)
         })
+    }
+
+    /// Returns the responsive gateway without an unfinished upload that has had none for the longest time.
+    pub fn select_probe_target(&self) -> Option<ValidatorIndex> {
+        let idle =
+            self.responsive.iter().filter(|&&index| self.get_gateway(index).uploads.is_empty());
+        idle.copied().min_by_key(|&index| self.get_gateway(index).submit_sequence)
     }
 
     /// Returns the responsive gateway that has not been made a standby for the longest time.
@@ -374,7 +417,7 @@ impl GatewayPool {
         self.responsive.iter().copied().filter(|&index| {
             let gateway = self.get_gateway(index);
             self.now_ms >= gateway.paused_until_ms
-                && gateway.upload_times_ms.len() < gateway.max_upload_count
+                && gateway.uploads.len() < gateway.max_upload_count
         })
     }
 }

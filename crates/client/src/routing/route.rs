@@ -2,7 +2,7 @@
 
 use pelham_types::{Height, MemberSet, ValidatorIndex};
 
-use super::BundleId;
+use super::{BundleId, upload_probe::PendingUpload};
 
 #[derive(Default)]
 pub(super) struct Route {
@@ -14,6 +14,8 @@ pub(super) struct Route {
     pub outcome_height: Option<Height>,
     /// The gateways that were sent the bundle, and have neither refused it nor closed.
     pub primaries: MemberSet,
+    /// Its latest upload, if that is large and unacknowledged.
+    pub upload: Option<PendingUpload>,
     /// Whether the bundle has ever had a primary.
     pub is_submitted: bool,
     pub standbys: MemberSet,

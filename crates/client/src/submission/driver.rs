@@ -133,7 +133,8 @@ impl Driver {
         tracing::debug!(target: "pelham_client::bundle", %member, bundle, gateway = gateway.0, ?event);
     }
 
-    fn add_bundle(&mut self, bundle: PendingBundle) {
+    fn add_bundle(&mut self, mut bundle: PendingBundle) {
+        bundle.record_signature();
         self.router.handle_bundle(self.get_time_ms(), bundle.id, bundle.weight);
         self.bundles.insert(bundle.id, bundle);
     }
@@ -339,6 +340,11 @@ impl Driver {
                     self.log_event(bundle, gateway, reason);
                     self.links[&gateway].send_submit(&self.bundles[&bundle].submit_message);
                 }
+                Action::Probe { bundle, gateway } => {
+                    self.log_event(bundle, gateway, format_args!("Probe"));
+                    let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
+                    self.links[&gateway].send_submit(bundle.get_probe_message());
+                }
                 Action::Await { bundle, gateway } => {
                     self.log_event(bundle, gateway, format_args!("Await"));
                     self.links[&gateway].send_await(&self.bundles[&bundle].await_message);
@@ -347,7 +353,7 @@ impl Driver {
         }
         let (size, latency_ms) =
             (self.router.get_window_size(), self.router.get_median_latency_ms());
-        self.shared.intake.set_window(size, latency_ms);
+        self.shared.intake.set_limits(size, self.router.get_queue_size(), latency_ms);
         self.shared
             .bundle_interval_ms
             .store(self.router.get_bundle_interval_ms(), Ordering::Relaxed);

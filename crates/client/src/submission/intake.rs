@@ -1,4 +1,4 @@
-//! Holds the number of unanswered transfers within the router's window.
+//! Holds the number of unanswered transfers within the router's window, and that of unsigned ones within its queue.
 
 use std::{
     sync::{
@@ -25,8 +25,12 @@ pub struct Overload {
 #[derive(Default)]
 pub(super) struct Intake {
     window_size: AtomicU64,
+    /// The limit on `unsigned_count`.
+    queue_size: AtomicU64,
     retry_after_ms: AtomicU64,
     pending_count: AtomicU64,
+    /// Those of the pending transfers that are in no bundle yet.
+    unsigned_count: AtomicU64,
     waiting_count: AtomicU64,
     /// Held by the first waiting caller, and orders the others.
     queue: Mutex<()>,
@@ -34,23 +38,29 @@ pub(super) struct Intake {
 }
 
 /// One transfer's part of the window, until it is dropped.
-pub(super) struct WindowSlot(Arc<Intake>);
+pub(super) struct WindowSlot {
+    intake: Arc<Intake>,
+    is_signed: bool,
+}
 
 /// Counts a caller as waiting, until it is dropped.
 struct WaitGuard<'a>(&'a AtomicU64);
 
 impl Intake {
-    pub fn set_window(&self, size: u64, retry_after_ms: u64) {
+    pub fn set_limits(&self, window_size: u64, queue_size: u64, retry_after_ms: u64) {
         self.retry_after_ms.store(retry_after_ms, SeqCst);
-        if self.window_size.swap(size, SeqCst) < size {
-            self.wake_waiter();
-        }
+        self.window_size.store(window_size, SeqCst);
+        self.queue_size.store(queue_size, SeqCst);
+        self.wake_waiter();
     }
 
     /// Fails if the window is full, with the transfers that wait for it.
     pub fn check_capacity(&self) -> Result<(), Overload> {
-        let count = self.pending_count.load(SeqCst) + self.waiting_count.load(SeqCst);
-        if count < self.window_size.load(SeqCst) { Ok(()) } else { Err(self.get_overload()) }
+        let waiting_count = self.waiting_count.load(SeqCst);
+        let has_room = self.pending_count.load(SeqCst) + waiting_count
+            < self.window_size.load(SeqCst)
+            && self.unsigned_count.load(SeqCst) + waiting_count < self.queue_size.load(SeqCst);
+        if has_room { Ok(()) } else { Err(self.get_overload()) }
     }
 
     pub fn get_overload(&self) -> Overload {
@@ -58,15 +68,12 @@ impl Intake {
     }
 
     pub fn try_reserve_slot(self: &Arc<Self>) -> Option<WindowSlot> {
-        self.reserve_slot_below(self.window_size.load(SeqCst))
+        self.reserve_slot_below(|size| size)
     }
 
     /// Waits for a slot, after the earlier callers. Cancel-safe.
     pub async fn reserve_slot(self: &Arc<Self>) -> WindowSlot {
-        let try_reserve_slot = || {
-            let size = self.window_size.load(SeqCst);
-            self.reserve_slot_below(size - size / RESERVE_DIVISOR)
-        };
+        let try_reserve_slot = || self.reserve_slot_below(|size| size - size / RESERVE_DIVISOR);
         if self.waiting_count.load(SeqCst) == 0
             && let Some(slot) = try_reserve_slot()
         {
@@ -83,10 +90,16 @@ impl Intake {
         }
     }
 
-    fn reserve_slot_below(self: &Arc<Self>, max_count: u64) -> Option<WindowSlot> {
+    fn reserve_slot_below(self: &Arc<Self>, get_limit: fn(u64) -> u64) -> Option<WindowSlot> {
+        if self.unsigned_count.load(SeqCst) >= get_limit(self.queue_size.load(SeqCst)) {
+            return None;
+        }
+        let max_count = get_limit(self.window_size.load(SeqCst));
         let increment = |count| (count < max_count).then_some(count + 1);
         let result = self.pending_count.fetch_update(SeqCst, SeqCst, increment);
-        result.ok().map(|_| WindowSlot(Arc::clone(self)))
+        result.ok()?;
+        self.unsigned_count.fetch_add(1, SeqCst);
+        Some(WindowSlot { intake: Arc::clone(self), is_signed: false })
     }
 
     fn wake_waiter(&self) {
@@ -96,10 +109,19 @@ impl Intake {
     }
 }
 
+impl WindowSlot {
+    pub fn record_signature(&mut self) {
+        if !std::mem::replace(&mut self.is_signed, true) {
+            self.intake.unsigned_count.fetch_sub(1, SeqCst);
+        }
+    }
+}
+
 impl Drop for WindowSlot {
     fn drop(&mut self) {
-        self.0.pending_count.fetch_sub(1, SeqCst);
-        self.0.wake_waiter();
+        self.record_signature();
+        self.intake.pending_count.fetch_sub(1, SeqCst);
+        self.intake.wake_waiter();
     }
 }
 
@@ -118,7 +140,7 @@ mod tests {
     #[tokio::test]
     async fn waiting_callers_keep_their_order_and_leave_room_for_the_others() {
         let intake = Arc::new(Intake::default());
-        intake.set_window(16, 300);
+        intake.set_limits(16, 100, 300);
         let mut slots = Vec::from_iter(std::iter::from_fn(|| intake.reserve_slot().now_or_never()));
         assert_eq!(slots.len(), 14);
         let [mut first, mut second] = [(); 2].map(|()| Box::pin(intake.reserve_slot()));
@@ -130,7 +152,17 @@ mod tests {
         slots.pop();
         assert!(second.as_mut().now_or_never().is_none());
         slots.push(first.await);
-        intake.set_window(32, 300);
+        intake.set_limits(32, 100, 300);
         second.await;
+    }
+
+    #[test]
+    fn unsigned_transfers_have_a_lower_limit() {
+        let intake = Arc::new(Intake::default());
+        intake.set_limits(16, 4, 300);
+        let mut slots = Vec::from_iter(std::iter::from_fn(|| intake.try_reserve_slot()));
+        assert!(slots.len() == 4 && intake.check_capacity().is_err());
+        slots[0].record_signature();
+        assert!(intake.check_capacity().is_ok());
     }
 }

@@ -103,6 +103,7 @@ impl Link {
         Self { serial, messages, task: task.abort_handle() }
     }
 
+    /// Sends a request that the gateway acknowledges: a `Submit` or a `Probe`.
     pub fn send_submit(&self, message: &Arc<Bytes>) {
         // If the task has ended, its last event is on the way to the driver.
         self.messages.send(QueuedMessage { bytes: Arc::downgrade(message), is_submit: true }).ok();

@@ -9,10 +9,12 @@ use pelham_types::{
 };
 use tokio::time::Instant;
 
-use super::{Caller, comparison::Comparison, get_reserved_bytes};
+use super::{Caller, comparison::Comparison, get_reserved_bytes, intake::WindowSlot};
 use crate::{
-    CertifiedEntry, FingerprintKeys, Step, Transfer, TransferResult, credentials::Credentials,
-    endpoint::Endpoint, routing::BundleId,
+    CertifiedEntry, FingerprintKeys, Step, Transfer, TransferResult,
+    credentials::Credentials,
+    endpoint::Endpoint,
+    routing::{BundleId, PROBE_BYTES},
 };
 
 const SIGNATURE_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -25,6 +27,8 @@ pub(super) struct PendingBundle {
     /// Links hold weak references to both messages, and skip those that are dropped.
     pub submit_message: Arc<Bytes>,
     pub await_message: Arc<Bytes>,
+    /// Created for the first probe.
+    probe_message: Option<Arc<Bytes>>,
     /// Whether a gateway has reported that some ids got no entry.
     pub is_partly_executed: bool,
     pub credentials: Arc<Credentials>,
@@ -159,6 +163,7 @@ impl PendingBundle {
                 bundle,
                 payloads: content.payloads.into(),
             }),
+            probe_message: None,
             is_partly_executed: false,
             credentials,
             created_at: Instant::now(),
@@ -228,6 +233,19 @@ impl PendingBundle {
             }
         }
         has_new_close
+    }
+
+    /// Records that the transfers no longer wait for their signature.
+    pub fn record_signature(&mut self) {
+        let slots = self.transfers.iter_mut().filter_map(|sent| sent.caller.slot.as_mut());
+        slots.for_each(WindowSlot::record_signature);
+    }
+
+    pub fn get_probe_message(&mut self) -> &Arc<Bytes> {
+        self.probe_message.get_or_insert_with(|| {
+            let request = ClientRequest::Probe { padding: vec![0; PROBE_BYTES].into() };
+            Arc::new(wire::encode_message(&(self.id, request)).into())
+        })
     }
 
     pub fn has_answered_transfer(&self) -> bool {

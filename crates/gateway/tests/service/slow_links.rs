@@ -322,10 +322,9 @@ async fn page_that_every_validator_trickles_times_out() {
     assert!(matches!(results, (Err(ReadError::Timeout { .. }), Err(ReadError::Timeout { .. }))));
 }
 
-/// The upload takes 8 s alone. Standbys ask for the bundle meanwhile, and their copies share the link.
+/// The upload takes 8 s alone. Standbys ask for the bundle meanwhile, and a copy would share the link.
 #[tokio::test]
-#[should_panic(expected = "copies of an unfinished upload")]
-async fn known_issue_a_bundle_is_copied_while_it_crosses_a_slow_uplink() {
+async fn bundle_is_not_copied_while_it_crosses_a_slow_uplink() {
     const TRANSFER_COUNT: usize = 100;
     let fixture = Fixture::start_with_blocks().await;
     let state = Mutex::new((Instant::now(), 0));

@@ -6,9 +6,10 @@
 use pelham_types::Bundle;
 
 /// The time of backlog that halves the limit. Catching up after a cut-off takes far less.
-const HALVING_TIME_US: f64 = 250_000.0;
-/// The time without backlog that doubles it.
-const DOUBLING_TIME_US: f64 = 750_000.0;
+const HALVING_TIME_US: f64 = 100_000.0;
+/// The time without backlog that doubles it. A faster rise refills the backlog, and sealing then stops
+/// until the executor is idle. See journal/admission-window.md.
+const DOUBLING_TIME_US: f64 = 1_500_000.0;
 
 pub(crate) struct BatchLimit {
     weight: f64,

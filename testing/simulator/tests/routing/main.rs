@@ -670,3 +670,41 @@ fn copies_follow_the_reported_tick_only_if_most_gateways_agree() {
         assert_eq!(request_copies(&mut router, start_ms + 400, 40..41).len(), expected_count);
     }
 }
+
+/// Returns the time after which a large bundle is copied whose primary sends heartbeats but does not
+/// read, if the other gateways acknowledge an upload after `ack_delay_ms`. Also counts the probes.
+fn measure_time_to_copy(ack_delay_ms: u64) -> (u64, usize) {
+    let (mut router, start_ms) = create_warm_router(30);
+    let heartbeat = GatewayEvent::Heartbeat { certified_height: 0, is_ready: true };
+    let (mut acks, mut probe_count) = (Vec::new(), 0);
+    router.handle_bundle(start_ms, 40, 528);
+    for now_ms in (start_ms..start_ms + 200_000).step_by(10) {
+        for gateway in ValidatorIndex::iter_first(7) {
+            router.handle_event(now_ms, gateway, heartbeat);
+            router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(40));
+        }
+        for (_, gateway) in acks.extract_if(.., |&mut (time_ms, _)| time_ms <= now_ms) {
+            router.handle_event(now_ms, gateway, GatewayEvent::Received);
+        }
+        for action in router.poll_actions(now_ms) {
+            match action {
+                Action::Probe { gateway, .. } => {
+                    probe_count += 1;
+                    acks.push((now_ms + ack_delay_ms, gateway));
+                }
+                Action::Submit { reason, .. } if reason != SubmitReason::First => {
+                    return (now_ms - start_ms, probe_count);
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("the bundle was never copied");
+}
+
+#[test]
+fn unread_bundle_is_copied_once_a_probe_shows_that_the_uplink_could_have_carried_it() {
+    assert!(matches!(measure_time_to_copy(30), (..=120, 1)));
+    // At 8 KiB in 500 ms, the bundle's 512 KiB take 32 s.
+    assert!(matches!(measure_time_to_copy(500), (32_000..=64_000, ..=12)));
+}

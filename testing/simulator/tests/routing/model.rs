@@ -401,6 +401,7 @@ impl Model {
         let mut events = Vec::new();
         for request in std::mem::take(&mut link.requests) {
             let (Action::Submit { bundle, .. } | Action::Await { bundle, .. }) = request else {
+                events.push(GatewayEvent::Received);
                 continue;
             };
             let is_submit = matches!(request, Action::Submit { .. });
@@ -514,7 +515,9 @@ impl Model {
                     self.report.connect_count += 1;
                 }
                 Action::Disconnect(gateway) => assert!(self.links.remove(&gateway).is_some()),
-                Action::Submit { bundle, gateway, .. } | Action::Await { bundle, gateway, .. } => {
+                Action::Submit { bundle, gateway, .. }
+                | Action::Await { bundle, gateway }
+                | Action::Probe { bundle, gateway } => {
                     assert!(!self.bundles[bundle as usize].is_answered);
                     self.links.get_mut(&gateway).unwrap().requests.push(action);
                 }
