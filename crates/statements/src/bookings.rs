@@ -1,15 +1,20 @@
 //! Reads the entries of a statement.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem::take,
+};
 
-use pelham_client::{CertifiedEntry, Client, PayloadResult, PaymentKey, RecentMap, StreamOptions};
+use pelham_client::{
+    CertifiedEntry, Client, PayloadResult, PaymentKey, ReadOptions, RecentMap, StreamOptions,
+};
 use pelham_iso20022::camt053::{Booking, Totals};
 use pelham_payments::{
     build_booking,
     spool::{Spool, SpoolWriter},
 };
 use pelham_types::{CurrencyCode, Height, client_protocol::Cursor};
-use tokio::time::Instant;
+use tokio::{task::JoinSet, time::Instant};
 
 use crate::{Detail, StatementError, StatementOptions};
 
@@ -18,6 +23,8 @@ const SCAN_TIME_DIVISOR: u32 = 4;
 /// The payload bytes and the entry count at which the queued entries' references are read.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_QUEUED_COUNT: usize = 8192;
+/// The most queues whose references are read at a time, each by a task of its own.
+const MAX_PENDING_READS: usize = 6;
 /// The least number of open payments whose first entries are kept. An older one takes a look-up.
 const MIN_OPEN_PAYMENT_COUNT: usize = 32_768;
 
@@ -32,12 +39,17 @@ pub(crate) struct Bookings {
     pub unreadable_count: u64,
 }
 
+/// Consecutive bookings, and the number of them whose payload no key decrypts.
+type BookingBatch = (Vec<Booking>, u64);
+
 struct BookingWriter<'a> {
     client: &'a Client,
     options: &'a StatementOptions,
     spool: SpoolWriter<Booking>,
     queue: Vec<CertifiedEntry>,
     queued_bytes: usize,
+    /// In ledger order. Each set has one task, and dropping it cancels that.
+    reads: VecDeque<JoinSet<Result<BookingBatch, StatementError>>>,
     unreadable_count: u64,
     totals: BTreeMap<CurrencyCode, Totals>,
     open_payments: RecentMap<PaymentKey, CertifiedEntry>,
@@ -65,6 +77,7 @@ pub(crate) async fn fetch_bookings(
         spool,
         queue: Vec::new(),
         queued_bytes: 0,
+        reads: VecDeque::new(),
         unreadable_count: 0,
         totals: BTreeMap::new(),
         open_payments: RecentMap::new(MIN_OPEN_PAYMENT_COUNT),
@@ -101,7 +114,7 @@ pub(crate) async fn fetch_bookings(
             }
         }
     }
-    writer.flush_queue().await?;
+    writer.flush_queue(0).await?;
     let BookingWriter { spool, totals, unreadable_count, .. } = writer;
     Ok(Bookings {
         spool: spool.finish_writing()?,
@@ -138,30 +151,50 @@ impl BookingWriter<'_> {
             entry.get_first_entry().get_entry().instruction.payload_length as usize;
         self.queue.push(entry);
         if self.queued_bytes >= MAX_QUEUED_BYTES || self.queue.len() >= MAX_QUEUED_COUNT {
-            self.flush_queue().await?;
+            // A page's scan must not run ahead of its payloads, which a slow link would deliver too late.
+            let is_page = self.options.page_limit.is_some();
+            self.flush_queue(if is_page { 0 } else { MAX_PENDING_READS - 1 }).await?;
         }
         Ok(())
     }
 
-    async fn flush_queue(&mut self) -> Result<(), StatementError> {
-        let mut contents = Vec::new();
-        if self.options.detail == Detail::References {
-            self.client.attach_first_entries(&mut self.queue, self.options.read).await?;
-            let read = self.client.get_contents(&self.queue, self.options.read);
-            contents = read.await.map_err(StatementError::References)?;
-            let unreadable = contents.iter().filter(|x| x.payload == PayloadResult::MissingKey);
-            self.unreadable_count += unreadable.count() as u64;
-        }
-        let (configuration, member) = (self.client.get_configuration(), self.client.get_member());
-        for (index, entry) in self.queue.drain(..).enumerate() {
-            let booking = build_booking(&configuration, &entry, contents.get(index));
-            let totals = self.totals.entry(booking.entry.instruction.currency).or_default();
-            totals.add_change(booking.get_balance_change(member));
-            if self.options.detail != Detail::Totals {
-                self.spool.append_record(&booking)?;
+    /// Starts reading the queue, and writes the oldest bookings until `max_pending_count` reads are left.
+    async fn flush_queue(&mut self, max_pending_count: usize) -> Result<(), StatementError> {
+        let read = (self.options.detail == Detail::References).then_some(self.options.read);
+        let mut task = JoinSet::new();
+        task.spawn(read_bookings(self.client.clone(), take(&mut self.queue), read));
+        self.reads.push_back(task);
+        self.queued_bytes = 0;
+        while self.reads.len() > max_pending_count
+            && let Some(task) = self.reads.pop_front()
+        {
+            let (bookings, unreadable_count) = task.join_all().await.remove(0)?;
+            self.unreadable_count += unreadable_count;
+            for booking in bookings {
+                let totals = self.totals.entry(booking.entry.instruction.currency).or_default();
+                totals.add_change(booking.get_balance_change(self.client.get_member()));
+                if self.options.detail != Detail::Totals {
+                    self.spool.append_record(&booking)?;
+                }
             }
         }
-        self.queued_bytes = 0;
         Ok(())
     }
+}
+
+/// Returns the bookings of `entries`. They have references only with the options `read`.
+async fn read_bookings(
+    client: Client,
+    mut entries: Vec<CertifiedEntry>,
+    read: Option<ReadOptions>,
+) -> Result<BookingBatch, StatementError> {
+    let mut contents = Vec::new();
+    if let Some(read) = read {
+        client.attach_first_entries(&mut entries, read).await?;
+        contents = client.get_contents(&entries, read).await.map_err(StatementError::References)?;
+    }
+    let unreadable = contents.iter().filter(|x| x.payload == PayloadResult::MissingKey);
+    let configuration = client.get_configuration();
+    let build = |(index, entry)| build_booking(&configuration, entry, contents.get(index));
+    Ok((entries.iter().enumerate().map(build).collect(), unreadable.count() as u64))
 }

@@ -43,6 +43,9 @@ use crate::{
 /// before nearly all of its reads.
 const MAX_CONCURRENT_RETURNS: usize = 1024;
 
+/// `join_all` polls all of this many futures at each wake-up.
+const MAX_JOINED_TRANSACTIONS: usize = 8;
+
 /// A checked message, with the payment or the rejection of each transaction.
 #[derive(Default)]
 pub struct PreparedMessage {
@@ -269,8 +272,11 @@ impl PreparedMessage {
                 }
             }
         }));
-        let mut statuses: Vec<_> =
-            stream::iter(pending).buffered(max_concurrent_count).collect().await;
+        // Unlike a buffer, this allocates no task for a few transactions.
+        let mut statuses = match pending.len() <= MAX_JOINED_TRANSACTIONS {
+            true => join_all(pending).await,
+            false => stream::iter(pending).buffered(max_concurrent_count).collect().await,
+        };
         // The settled payment under a repeated id may be the repeat itself, from an earlier message.
         for (index, first_index) in repeats {
             statuses[index].original = match statuses[first_index].status {

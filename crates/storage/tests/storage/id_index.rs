@@ -389,7 +389,12 @@ fn new_id_reads_one_page_at_many_times_the_capacity_of_the_filters() {
         assert!(statistics.entry_count == id_count && statistics.filter_bytes <= 28_000);
         let new_reads = measure_reads(&index, id_count..id_count + 20_000, id_count);
         let old_reads = measure_reads(&index, 0..id_count, id_count);
-        println!("{factor}: {mean_reads} and {new_reads} reads for a new ID, {old_reads} for an old");
-        assert!(mean_reads.max(new_reads) <= max_read_count && old_reads < 8.0, "{factor} times the capacity");
+        println!(
+            "{factor}: {mean_reads} and {new_reads} reads for a new ID, {old_reads} for an old"
+        );
+        assert!(
+            mean_reads.max(new_reads) <= max_read_count && old_reads < 8.0,
+            "{factor} times the capacity"
+        );
     }
 }
