@@ -121,3 +121,6 @@ On a quiet EPYC machine without IFMA, three alternating runs showed no change, a
 | no proof under a high own tag | almost the whole prover | CPU time would depend on the tag (I1) |
 | one ring proof for several rounds, with a short proof for each | 3 ms | a member's proposals become linkable |
 | a plain sum of shares as the notarization | 0.5 to 1.2 ms | it is no threshold signature, and [can be forged](forgeable-partial-certificates.md) at some sizes |
+
+We did build Ed25519 batch weights of 63 bits in place of 127. A check of 600 signatures went from 6.18-6.23 to 5.60-5.65 ms in the libraries, and from 2.30-3.12 to 1.97-1.99 ms in the kernels (tenth percentiles of three runs).
+That is under 1% of a round, which does not pay for half of the security margin, so the weights keep 127 bits.
