@@ -4,10 +4,7 @@ use std::collections::BTreeSet;
 
 use pelham_types::{BatchId, BatchName, MemberSet, ValidatorIndex};
 
-use crate::{
-    Thresholds,
-    slots::{ShortAck, Slot},
-};
+use crate::{Thresholds, slots::Slot};
 
 /// An available batch that this validator has not received, and must fetch for execution.
 #[derive(Debug)]
@@ -69,19 +66,9 @@ impl Progress {
         }
     }
 
-    /// Adds `ack` if it is for the stored digest, or keeps it until a batch is stored.
+    /// Adds `sender`'s ACK for version `index`, unless it has ACKed any.
     #[inline]
-    pub fn add_short_ack(&mut self, slot: &mut Slot, name: BatchName, ack: &ShortAck) {
-        if !slot.is_stored {
-            let early = slot.early_replies.get_or_insert_default();
-            early.acks.extend(early.ackers.insert(ack.sender).then_some(ack));
-        } else if ack.key.hash_digest(&slot.versions[0].digest) == ack.hash {
-            self.count_ack(slot, ack.sender, name, 0);
-        }
-    }
-
-    #[inline]
-    fn count_ack(
+    pub fn count_ack(
         &mut self,
         slot: &mut Slot,
         sender: ValidatorIndex,
@@ -100,7 +87,7 @@ impl Progress {
         {
             self.mark_available(slot, name, index);
         }
-        if slot.early_replies.as_ref().is_some_and(|early| early.ready_senders.contains(sender)) {
+        if slot.early_ready_senders.contains(sender) {
             self.count_ready(slot, sender, name, index);
         }
     }
@@ -110,7 +97,7 @@ impl Progress {
     pub fn add_compact_ready(&mut self, slot: &mut Slot, sender: ValidatorIndex, name: BatchName) {
         match slot.find_acked_version(sender) {
             Some(index) => self.count_ready(slot, sender, name, index),
-            None => _ = slot.early_replies.get_or_insert_default().ready_senders.insert(sender),
+            None => _ = slot.early_ready_senders.insert(sender),
         }
     }
 

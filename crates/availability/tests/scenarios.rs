@@ -481,3 +481,27 @@ fn batch_with_only_a_reading_is_acked_and_leaves_the_validator_idle() {
     scenario.accept_batches(0, false);
     assert!(scenario.availability.has_unsettled_bundles());
 }
+
+#[test]
+fn each_short_ack_of_a_message_counts_as_soon_as_its_own_batch_is_stored() {
+    let mut scenario = Scenario::new();
+    let batches = [3, 4, 5].map(ValidatorIndex).map(|index| {
+        let mut author = Availability::new(scenario.network.clone(), index);
+        author.start_signing(1);
+        let id = author.seal_batch(1, CLOCK, Vec::new()).batch.id;
+        (id, author.build_batch_message(1, ValidatorIndex(0)).unwrap())
+    });
+    let key = pelham_crypto::ShortHashKey::generate(&mut rand::rng());
+    let hashes = batches.iter().map(|(id, _)| (id.name.author, key.hash_digest(&id.digest)));
+    let hashes = hashes.chain([(ValidatorIndex(6), 0), (ValidatorIndex(256), 0)]).collect();
+    let acks = AvailabilityMessage::ShortAcks { round: 1, key, hashes };
+    for (stored_count, (id, batch)) in (1..).zip(&batches) {
+        scenario.receive_message(id.name.author.0..id.name.author.0 + 1, batch);
+        if stored_count == 1 {
+            scenario.receive_message(1..4, &acks);
+        }
+        let digests =
+            batches.iter().flat_map(|it| scenario.availability.iter_available_digests(it.0.name));
+        assert_eq!(digests.count(), stored_count);
+    }
+}
