@@ -8,3 +8,4 @@
 - **The client assembles one debtor's link.** Each leg takes the ordinary path with its checks and keys. An incomplete link is never sent, so it uses no id.
 - **Approvals of the operator's connectors travel in the responses,** so a connector still keeps no state.
 - **The benchmark's model accepts an expiry ahead of ledger time only provisionally.** A bundle's time is not in the entries. The claim is a violation unless ledger time reaches the deadline within 64 blocks.
+- **A passed deadline ends the idle rounds.** In rounds of 1 s, ledger time trails by about 2 s, and reservations ended up to 3.1 s late once the load had stopped. A validator now votes at once while its wall clock is past the earliest open deadline. The worst case is then 0.6 s, of which 0.5 s is the interval between clock readings. Any bank can already keep the rounds fast with one bundle each.

@@ -197,6 +197,7 @@ impl Ledger {
         LedgerTime {
             time_ms: self.core.last_header.map_or(0, |header| header.time_ms),
             reset_height: self.get_rule_state().map_or(0, |state| state.clock.get_reset_height()),
+            next_deadline_ms: self.open_payments.get_deadline_bound_ms(),
         }
     }
 

@@ -20,4 +20,6 @@ pub struct LedgerTime {
     pub time_ms: u64,
     /// The height of the last [`ResetLedgerTime`](crate::Operation::ResetLedgerTime), or 0.
     pub reset_height: Height,
+    /// A lower bound on the deadlines of the open payments, if there are any.
+    pub next_deadline_ms: Option<u64>,
 }

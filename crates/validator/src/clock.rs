@@ -24,6 +24,7 @@ pub(crate) struct GuardedClock {
     /// The latest [`LedgerTime::reset_height`]. `None` before the first call of `read_time`.
     reset_height: Option<Height>,
     offset_ms: i64,
+    is_expiry_due: bool,
 }
 
 impl GuardedClock {
@@ -48,9 +49,15 @@ impl GuardedClock {
         self.offset_ms
     }
 
+    /// Returns whether an open payment's deadline had passed by the wall clock at the last reading.
+    pub fn is_expiry_due(&self) -> bool {
+        self.is_expiry_due
+    }
+
     /// Returns the guarded time at `now`. `ledger` is the time of the last executed block.
     pub fn read_time(&mut self, now: Now, ledger: LedgerTime) -> ClockReading {
-        let LedgerTime { time_ms: ledger_ms, reset_height } = ledger;
+        let LedgerTime { time_ms: ledger_ms, reset_height, next_deadline_ms } = ledger;
+        self.is_expiry_due = next_deadline_ms.is_some_and(|deadline_ms| deadline_ms < now.unix_ms);
         self.offset_ms =
             if ledger_ms > 0 { now.unix_ms.wrapping_sub(ledger_ms).cast_signed() } else { 0 };
         let accepted = self.accepted.unwrap_or(now);
@@ -90,7 +97,8 @@ mod tests {
     const START_MS: u64 = 1_800_000_000_000;
     const YEAR_MS: i64 = 365 * 86_400_000;
     const TIMEOUT_MS: u64 = STEP_HOLD_TIMEOUT_US / 1000;
-    const LEDGER: LedgerTime = LedgerTime { time_ms: START_MS - 2000, reset_height: 7 };
+    const LEDGER: LedgerTime =
+        LedgerTime { time_ms: START_MS - 2000, reset_height: 7, next_deadline_ms: None };
 
     /// Reads `clock` at `elapsed_ms` with a wall clock that is wrong by `offset_ms`. Returns the
     /// error of the result.
@@ -111,6 +119,18 @@ mod tests {
         let mut clock = GuardedClock::default();
         assert_eq!(read_error_ms(&mut clock, 0, offset_ms, LEDGER), offset_ms);
         clock
+    }
+
+    #[test]
+    fn an_expiry_is_due_from_its_deadline_until_the_ledger_has_executed_it() {
+        let mut clock = start_clock(0);
+        let open = LedgerTime { next_deadline_ms: Some(START_MS + 10), ..LEDGER };
+        for (elapsed_ms, ledger, expected) in
+            [(10, open, false), (11, open, true), (12, LEDGER, false)]
+        {
+            read_error_ms(&mut clock, elapsed_ms, 0, ledger);
+            assert_eq!(clock.is_expiry_due(), expected, "after {elapsed_ms} ms");
+        }
     }
 
     #[test]

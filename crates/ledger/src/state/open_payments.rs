@@ -183,6 +183,11 @@ impl OpenPayments {
         });
     }
 
+    /// Returns a lower bound on the deadlines. [`Self::find_expired_payment`] raises one that has passed.
+    pub fn get_deadline_bound_ms(&self) -> Option<u64> {
+        self.expiries.get_first().map(|((deadline_ms, _), ())| *deadline_ms)
+    }
+
     /// Returns the payment with the earliest deadline, if that is before `time_ms`.
     pub fn find_expired_payment(&mut self, time_ms: u64) -> Option<OpenPayment> {
         loop {
