@@ -1,6 +1,6 @@
 //! The client's public interface.
 
-use std::{slice, sync::Arc, sync::atomic::Ordering, time::Duration};
+use std::{num::NonZeroU64, slice, sync::Arc, sync::atomic::Ordering, time::Duration};
 
 use pelham_crypto::signature::PublicKey;
 use pelham_types::{
@@ -14,9 +14,9 @@ use tokio::{
 };
 
 use crate::{
-    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, KeyLoader, Lookup, MarkerSet,
-    PayloadResult, PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics,
-    StreamOptions, SubmitError, Transfer, TransferContent, TransferResult, TransferStream, action,
+    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, KeyLoader, Lookup, PayloadResult,
+    PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics, StreamOptions, SubmitError,
+    Transfer, TransferContent, TransferResult, TransferStream, action,
     completion::CompletionTracker,
     endpoint::Endpoint,
     read::Reader,
@@ -156,18 +156,17 @@ impl Client {
     /// too few approvals gets no entry, so its result is [`TransferResult::Unknown`].
     /// [`CertifiedEntry::is_own`] tells whether this call made the entry.
     pub async fn submit_action(&self, action: &ProposedAction) -> TransferResult {
-        self.submit_marked_action(action, &MarkerSet::default()).await
+        self.submit_action_with_nonce(action, rand::random()).await
     }
 
-    /// Like [`Self::submit_action`], with the nonce `markers` for [`Self::is_own_entry`].
-    pub async fn submit_marked_action(
+    /// Like [`Self::submit_action`], with the `nonce` that [`CertifiedEntry::is_own`] compares.
+    pub async fn submit_action_with_nonce(
         &self,
         action: &ProposedAction,
-        markers: &MarkerSet,
+        nonce: NonZeroU64,
     ) -> TransferResult {
         let submission_time = self.submitter.read_submission_time_ms(action.expires_at_ms);
-        action::submit_action(&self.endpoint, &self.reader, action, markers.0, submission_time)
-            .await
+        action::submit_action(&self.endpoint, &self.reader, action, nonce, submission_time).await
     }
 
     /// Returns the member whose transfers this client signs.
@@ -260,24 +259,6 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         self.submitter.submit(transfer, Responder::Future(sender)).await?;
         Ok(PendingTransfer(receiver))
-    }
-
-    /// Like [`Self::submit`], with `markers` as the transfer's [nonce](Transfer::with_nonce).
-    pub async fn submit_marked(
-        &self,
-        transfer: Transfer,
-        markers: &MarkerSet,
-    ) -> Result<PendingTransfer, SubmitError> {
-        self.submit(Transfer { nonce: Some(markers.0), ..transfer }).await
-    }
-
-    /// Returns whether a call of [`Self::submit_marked`] with `markers` made `entry`. It never fails.
-    pub async fn is_own_entry(
-        &self,
-        entry: &CertifiedEntry,
-        markers: &MarkerSet,
-    ) -> Result<bool, ReadError> {
-        Ok(entry.get_entry().instruction.nonce == Some(markers.0))
     }
 
     /// Returns the result that `transfer` would get from `entry`, without submitting anything. It is

@@ -76,5 +76,5 @@ pub use recent_map::RecentMap;
 pub use routing::Statistics;
 pub use submission::{Overload, get_key_retirement_time};
 pub use transfer::{
-    MarkerSet, Mode, PendingTransfer, Reference, ResultHandler, Slot, Transfer, TransferResult,
+    Mode, PendingTransfer, Reference, ResultHandler, Slot, Transfer, TransferResult,
 };

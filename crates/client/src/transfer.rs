@@ -83,22 +83,6 @@ pub struct Slot {
     pub amount: i64,
 }
 
-/// The nonce of [`Client::submit_marked`](crate::Client::submit_marked). The default is random.
-#[derive(Clone, Debug)]
-pub struct MarkerSet(pub(crate) NonZeroU64);
-
-impl From<NonZeroU64> for MarkerSet {
-    fn from(nonce: NonZeroU64) -> Self {
-        Self(nonce)
-    }
-}
-
-impl Default for MarkerSet {
-    fn default() -> Self {
-        Self(rand::random())
-    }
-}
-
 /// A text in Unicode NFC, and the id that is derived from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reference {

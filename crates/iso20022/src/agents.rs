@@ -89,7 +89,7 @@ pub(crate) struct Institution {
 }
 
 /// The elements that name the sender and the receiver of a message or a transaction.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Agents {
     /// The first is the debtor, and the others must agree with it.
     senders: Vec<Institution>,

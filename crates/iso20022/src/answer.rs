@@ -4,7 +4,7 @@ use pelham_types::{AccountId, ReasonCode};
 use roxmltree::Node;
 
 use crate::{
-    CREDIT_TRANSFER_TYPES, OriginalPayment, Rejection,
+    OriginalPayment, Rejection,
     agents::{Agents, Institution, Routing},
     document::{find_text, iter_children},
     envelope::Envelope,
@@ -61,7 +61,10 @@ impl Answer {
             let [original_debtor, _] = Institution::parse_original_agents(element);
             Ok(Self {
                 id: find_text(element, "StsId"),
-                subject: OriginalPayment::check_subject(subject?, &CREDIT_TRANSFER_TYPES)?,
+                subject: OriginalPayment::check_subject(
+                    subject?,
+                    &["pacs.008", "pacs.009", "pacs.004"],
+                )?,
                 reason_code: (status == REJECTION_CODE)
                     .then(|| parse_reason([element].into_iter().chain(group)))
                     .transpose()?,

@@ -55,6 +55,11 @@ impl StatusRequest {
 }
 
 impl StatusQuery {
+    /// Returns the query that names `subject`, and no bank.
+    pub fn from_subject(subject: OriginalPayment) -> Self {
+        Self { id: None, subject, agents: Agents::default(), original_agents: [None, None] }
+    }
+
     fn parse(element: Node, subject: OriginalPayment, group: &Agents) -> Result<Self, Rejection> {
         Ok(Self {
             id: find_text(element, "StsReqId"),

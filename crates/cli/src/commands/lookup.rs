@@ -32,6 +32,9 @@ pub struct Arguments {
     /// The member who sent the transfer, or `operator` [default: oneself].
     #[arg(long, value_name = "MEMBER")]
     debtor: Option<String>,
+    /// Select the `reserved` or `queued` entry of a payment that has ended. Its receipt proves the payload.
+    #[arg(long)]
+    first_entry: bool,
     /// Save the receipt in this file.
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
@@ -65,6 +68,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         {
             return Err(Exit::Unknown.wrap_error(anyhow::Error::msg(describe_record(id))));
         }
+        Lookup::Found(entry) if arguments.first_entry => entry.get_first_entry().clone(),
         Lookup::Found(entry) => entry,
         Lookup::Absent { height } => {
             session.output.print_value(&Absent {

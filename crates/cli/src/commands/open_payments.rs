@@ -15,7 +15,7 @@ use pelham_types::{AccountId, Action, Outcome, ReasonCode, TransferId, input::pa
 use crate::{
     exit::Exit,
     files,
-    output::start_spinner,
+    output::{print_note, start_spinner},
     payment::{Reporter, WaitArguments},
     proposal::ProposalArguments,
     session::ClientArguments,
@@ -152,5 +152,14 @@ fn report_end(
     expected: Outcome,
 ) -> anyhow::Result<Exit> {
     let exit = reporter.report_result(result, false)?;
-    Ok(result.get_entry().map_or(exit, |entry| Exit::from_success(entry.get_outcome() == expected)))
+    let Some(outcome) = result.get_entry().map(CertifiedEntry::get_outcome) else {
+        return Ok(exit);
+    };
+    if outcome != expected {
+        let [outcome, expected] = [outcome, expected].map(Outcome::get_name);
+        print_note(format_args!(
+            "this command had no effect: the payment is {outcome}, not {expected}"
+        ));
+    }
+    Ok(Exit::from_success(outcome == expected))
 }

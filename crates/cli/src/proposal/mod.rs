@@ -7,9 +7,7 @@ mod file;
 use std::{fmt, num::NonZeroU64, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
-use pelham_client::{
-    CertifiedEntry, Lookup, MarkerSet, ReadOptions, TransferResult, get_key_retirement_time,
-};
+use pelham_client::{CertifiedEntry, Lookup, ReadOptions, TransferResult, get_key_retirement_time};
 use pelham_config::get_parent_directory;
 use pelham_types::{
     AccountStatus, Action, Digest, Height, Instruction, OPERATOR, Operation, OperationContext,
@@ -349,8 +347,8 @@ async fn submit_and_classify(
     nonce: Option<CommandNonce>,
     has_outcome: bool,
 ) -> (TransferResult, bool) {
-    let markers = nonce.map_or_else(MarkerSet::default, |nonce| nonce.0.into());
-    let result = session.client.submit_marked_action(proposed, &markers).await;
+    let nonce = nonce.map_or_else(rand::random, |nonce| nonce.0);
+    let result = session.client.submit_action_with_nonce(proposed, nonce).await;
     let Action::Fund { .. } = proposed.action else {
         return match result {
             // An earlier run of this command had its operation in flight.
@@ -369,13 +367,8 @@ async fn submit_and_classify(
     };
     match &result {
         TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
-            if has_outcome {
-                return (result, true);
-            }
-            match session.client.is_own_entry(entry, &markers).await {
-                Ok(is_own) => (result, !is_own),
-                Err(_) => (TransferResult::Unknown, false),
-            }
+            let is_repeat = has_outcome || !entry.is_own();
+            (result, is_repeat)
         }
         _ => (result, false),
     }

@@ -37,6 +37,9 @@ pub(super) struct LookupQuery {
     /// States that `id` is the `RtrId` of a return.
     #[serde(default)]
     return_id: bool,
+    /// Selects the `reserved` or `queued` entry of a payment that has ended. Its receipt proves the payload.
+    #[serde(default)]
+    first_entry: bool,
     /// Answer from this certified height or a later one.
     #[serde(default)]
     min_height: u64,
@@ -380,6 +383,7 @@ async fn find_entry(
         {
             Err(ApiError::from_absence(describe_record(id)))
         }
+        Lookup::Found(entry) if query.first_entry => Ok(entry.get_first_entry().clone()),
         Lookup::Found(entry) => Ok(entry),
         Lookup::Absent { height } => {
             let message = format!(

@@ -1,6 +1,6 @@
 //! Which of several submissions of one transfer has made its entry.
 
-use pelham_client::{CertifiedEntry, Client, MarkerSet, PendingTransfer, Transfer, TransferResult};
+use pelham_client::{CertifiedEntry, Client, PendingTransfer, Transfer, TransferResult};
 use pelham_crypto::signature::SigningKey;
 use pelham_execution::testing::EUR;
 use pelham_types::{AccountId, Bundle, Operation};
@@ -22,13 +22,10 @@ async fn wait_for_entry(pending: PendingTransfer) -> CertifiedEntry {
 async fn submit_transfers(client: &Client, transfers: &[Transfer]) -> Vec<bool> {
     let (mut submitted, mut verdicts) = (Vec::new(), Vec::new());
     for transfer in transfers {
-        let markers = MarkerSet::default();
-        submitted.push((client.submit_marked(transfer.clone(), &markers).await.unwrap(), markers));
+        submitted.push(client.submit(transfer.clone().with_nonce()).await.unwrap());
     }
-    for (pending, markers) in submitted {
-        let entry = wait_for_entry(pending).await;
-        assert_eq!(client.is_own_entry(&entry, &markers).await, Ok(entry.is_own()));
-        verdicts.push(entry.is_own());
+    for pending in submitted {
+        verdicts.push(wait_for_entry(pending).await.is_own());
     }
     verdicts
 }

@@ -4,12 +4,15 @@
 
 use pelham_client::TransferResult;
 use pelham_iso20022::{
-    Answer, Reason, Rejection, Routing,
+    Answer, Reason, Rejection, Routing, StatusQuery,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
 use pelham_types::AccountId;
 
-use super::selection::{Search, Selection};
+use super::{
+    selection::{Search, Selection},
+    status_query::PreparedQuery,
+};
 use crate::{Ledger, Unavailable, open_payments::answer_payment, settlement::build_status};
 
 /// An answer, and the debtor of its payment.
@@ -54,7 +57,14 @@ impl PreparedAnswer {
     async fn answer_selected_payment(&self, ledger: &impl Ledger) -> Selection<TransactionStatus> {
         let (original, debtor) = (&self.answer.subject, self.debtor);
         let search = Search { original, debtor, counterparty: Some(debtor) };
-        let first = match search.select_first_entry(ledger).await? {
+        let selection = match original.get_type_name().is_some_and(|name| name == "pacs.004") {
+            true => {
+                let query = StatusQuery::from_subject(original.clone());
+                Box::pin(PreparedQuery::select_incoming_return(ledger, query, debtor)).await?
+            }
+            false => search.select_first_entry(ledger).await?,
+        };
+        let first = match selection {
             Ok(first) => first,
             Err(rejection) => return Ok(Err(rejection)),
         };

@@ -109,6 +109,19 @@ impl PreparedQuery {
         }
     }
 
+    /// Returns the first entry of the return from `sender` to the signing member that `query` names.
+    pub async fn select_incoming_return(
+        ledger: &impl Ledger,
+        query: StatusQuery,
+        sender: AccountId,
+    ) -> Selection<CertifiedEntry> {
+        let query = Self { query, debtor: ledger.get_member(), counterparty: Some(sender) };
+        match query.select_return(ledger).await? {
+            Ok(entry) => Ok(query.check_return(ledger, &entry).await?.map(|_| entry)),
+            Err(rejection) => Ok(Err(rejection)),
+        }
+    }
+
     /// Returns the entry at the stated location, or else that of the stated `RtrId`.
     async fn select_return(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
         let member = ledger.get_member();

@@ -1,11 +1,16 @@
 use std::thread;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use pelham_client::{Mode, Transfer};
+use pelham_types::{AccountId, Outcome};
 
 use super::*;
 use crate::{
     PACS008, UETR,
-    examples::{PACS028, build_message, build_return, replace_element},
+    examples::{
+        PACS028, add_element, build_message, build_return, format_agent, name_original,
+        replace_element,
+    },
     list_texts,
     lost_keys::replace_lost_key,
 };
@@ -14,6 +19,62 @@ const REJECTION: &str = include_str!("../../../../../examples/messages/pacs002.x
 
 fn build_acceptance() -> String {
     replace_element(&REJECTION.replace("RJCT", "ACCP"), "StsRsnInf", "")
+}
+
+#[test]
+fn an_answer_counts_only_if_each_stated_value_is_the_payments() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let payment = PACS008.replace("<EndToEndId>", "<InstrId>I-1</InstrId><EndToEndId>");
+    let payment = add_element(&payment, "<IntrBkSttlmDt>2026-01-02</IntrBkSttlmDt>");
+    let query = format!("mode=two_phase&wait=false&{LONG_TIMEOUT}");
+    assert_eq!(submit_message(&debtor, &query, &payment), "ACSP RESERVED");
+    let group = "</StsId><OrgnlGrpInf><OrgnlMsgId>EXAMPLE-0008</OrgnlMsgId>\
+                 <OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf><OrgnlInstrId>I-1</OrgnlInstrId>";
+    let values = format!(
+        "<OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>125.50</IntrBkSttlmAmt>\
+         <IntrBkSttlmDt>2026-01-02</IntrBkSttlmDt>{}</OrgnlTxRef>",
+        format_agent("DbtrAgt", "BKAAZZ00")
+    );
+    let answer =
+        replace_element(&build_acceptance().replace("</StsId>", group), "InstdAgt", &values);
+    for (old, new, expected) in [
+        ("125.50", "125.51", "PDNG"),
+        ("ORDER-4471", "ORDER-4472", "PDNG"),
+        ("EXAMPLE-0008", "EXAMPLE-0009", "PDNG"),
+        ("BKAAZZ00", "BKACZZ00", "PDNG"),
+        ("BKAAZZ00", "NONEZZ00", "FF01"),
+        (
+            "</GrpHdr>",
+            "</GrpHdr><OrgnlGrpInfAndSts><GrpSts>RJCT</GrpSts></OrgnlGrpInfAndSts>",
+            "FF01",
+        ),
+        ("ACCP", "ACWP", "ACSC"),
+    ] {
+        assert_eq!(submit_message(&creditor, "", &answer.replace(old, new)), expected, "{new}");
+    }
+}
+
+#[test]
+fn a_reserved_return_counts_against_its_original_until_it_is_rejected() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    assert_eq!(submit_message(&debtor, "", PACS008), "ACSC");
+    debtor
+        .post_body("/v1/controls", json!({ "control": "acceptance", "timeout_ms": 600_000 }))
+        .expect_json(200);
+    let submit_return = |id| submit_message(&creditor, "wait=false", &build_return(id, "120"));
+    let answer_return = |id: &str, answer: &str| {
+        let answer = name_original(answer, &format!("pacs.004={id} InstrId={id}"));
+        submit_message(&debtor, "", &answer.replace("BKAAZZ00", "BKABZZ00"))
+    };
+    assert_eq!(["R-1", "R-2"].map(submit_return), ["ACSP RESERVED", "RJCT AM09"]);
+    wait_for_items(&debtor, "open=true&direction=incoming", 1);
+    assert_eq!(answer_return("R-1", REJECTION), "RJCT AC04");
+    assert_eq!(submit_return("R-3"), "ACSP RESERVED");
+    wait_for_items(&debtor, "open=true&direction=incoming", 3);
+    assert_eq!(answer_return("R-3", &build_acceptance()), "ACSC");
+    assert_eq!(["R-3", "R-4"].map(submit_return), ["ACSC", "RJCT AM09"]);
 }
 
 #[test]
@@ -134,8 +195,8 @@ fn json_never_shows_a_reservation_as_paid_or_unknown() {
 #[test]
 fn commands_reserve_answer_and_prove_a_payment() {
     let cluster = TestCluster::start();
-    let transfer =
-        "transfer --to 1 --amount 7 --currency EUR --mode two-phase --timeout-ms 600000 --json";
+    let transfer = "transfer --to 1 --amount 7 --currency EUR --mode two-phase --timeout-ms 600000 --payload a.xml --json";
+    fs::write(cluster.get_path("a.xml"), PACS008).unwrap();
     for id in ["A", "B"] {
         let result =
             cluster.run_as(0, &format!("{transfer} --id {id} --no-wait --receipt {id}.json"));
@@ -163,6 +224,8 @@ fn commands_reserve_answer_and_prove_a_payment() {
         |name| cluster.run_command(&format!("verify {name} --genesis cluster/genesis.json --json"));
     assert_eq!(verify_receipt("A.json").expect_json(4)["outcome"], "reserved");
     assert_eq!(verify_receipt("final.json").expect_json(0)["outcome"], "settled");
+    cluster.run_as(1, "lookup A --debtor 0 --first-entry --receipt first.json").expect_exit(4);
+    verify_receipt("first.json --payload a.xml").expect_exit(4);
     wait_for_position(&cluster, 1, ["1000007.00", "0.00"]);
 }
 
@@ -192,4 +255,29 @@ fn a_connector_rejects_a_payload_that_it_cannot_read() {
     let items = wait_for_items(&creditor, "open=true&payloads=true", 2);
     assert_eq!(list_fields(&items, "outcome"), ["reserved", "rejected"]);
     assert_eq!(submit_message(&debtor, &query, PACS008), "RJCT AB09");
+}
+
+/// There are more completions than a client keeps.
+#[test]
+fn a_late_caller_gets_a_completion_that_the_stream_has_passed() {
+    let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    runtime.block_on(async {
+        let client = cluster.cluster.create_client(AccountId(0)).unwrap();
+        let mut pending = Vec::new();
+        for _ in 0..17_000 {
+            let transfer = Transfer::new(AccountId(1), "EUR".parse().unwrap(), 1);
+            let transfer = transfer.with_mode(Mode::TwoPhase, 5000.try_into().unwrap());
+            pending.push(client.submit(transfer).await.unwrap());
+        }
+        let mut entries = Vec::new();
+        for result in pending {
+            entries.push(result.await.get_entry().unwrap().clone());
+        }
+        let first = &entries[0];
+        for entry in entries.iter().chain([first]) {
+            let completion = client.wait_for_completion(entry, 0).await.unwrap();
+            assert_eq!(completion.get_outcome(), Outcome::Expired);
+            assert_eq!(completion.get_first_entry().get_cursor(), entry.get_cursor());
+        }
+    });
 }
