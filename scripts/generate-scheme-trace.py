@@ -13,21 +13,25 @@ import csv
 import itertools
 import pathlib
 import random
+from collections.abc import Iterator
+from typing import Any
 
-COLUMNS = (
+Row = dict[str, Any]
+
+HEADER = (
     "submit_at_us,id,debtor,creditor,amount,currency,payload_bytes,"
     "mode,timeout_ms,answer,answer_after_ms,priority,link"
-).split(",")
+)
 
 
-def draw_payment(time_us, **fields):
+def draw_payment(time_us: int, **fields: object) -> Row:
     debtor = generator.choices(members, cum_weights=cumulative_weights)[0]
     creditor = (debtor + generator.randrange(1, options.members)) % options.members
     amount = 1 + int(generator.lognormvariate(10, 2))
     return dict(submit_at_us=time_us, debtor=debtor, creditor=creditor, amount=amount) | fields
 
 
-def generate_silent_creditor():
+def generate_silent_creditor() -> Iterator[Row]:
     silent = options.members // 2
     for time_us in times_us:
         row = draw_payment(time_us, mode="two_phase", timeout_ms=options.timeout_ms)
@@ -36,19 +40,19 @@ def generate_silent_creditor():
         yield row | {"answer": "none" if row["creditor"] == silent else "accept"}
 
 
-def generate_tight_day():
+def generate_tight_day() -> Iterator[Row]:
     return (draw_payment(time_us, mode="queued") for time_us in times_us)
 
 
-def generate_cycles():
+def generate_cycles() -> Iterator[Row]:
     for index in range(options.duration * 10):
         banks = generator.sample(members, min(2 + index % 9, options.members))
-        for debtor, creditor in zip(banks, banks[1:] + banks[:1]):
+        for debtor, creditor in zip(banks, banks[1:] + banks[:1], strict=True):
             fields = dict(debtor=debtor, creditor=creditor, amount=10**9 + index)
             yield draw_payment(index * 100_000, mode="queued", **fields)
 
 
-def generate_mixed():
+def generate_mixed() -> Iterator[Row]:
     for time_us in times_us:
         mode = generator.choice(["immediate", "two_phase", "queued"])
         terms = dict(
@@ -100,7 +104,7 @@ outflows, inflows = collections.Counter(), collections.Counter()
 
 options.output_directory.mkdir(parents=True, exist_ok=True)
 with open(options.output_directory / "trace.csv", "w", newline="") as file:
-    writer = csv.DictWriter(file, COLUMNS)
+    writer = csv.DictWriter(file, HEADER.split(","))
     writer.writeheader()
     for index, row in enumerate(generate_rows()):
         writer.writerow(row | {"id": index, "currency": "EUR", "payload_bytes": 2048})
