@@ -7,8 +7,8 @@
 use pelham_types::{Header, Height, Timing};
 
 use crate::config::{
-    BURST_TRANSFERS, MAX_RATED_LATENCY_FACTOR, MIN_QUEUE_TRANSFERS, MIN_WINDOW_TRANSFERS,
-    RATED_PENDING_TRANSFERS, get_target_latency_ms,
+    BURST_TRANSFERS, MAX_RATED_LATENCY_FACTOR, MIN_OVERLOAD_TRANSFERS_PER_SECOND,
+    MIN_QUEUE_TRANSFERS, MIN_WINDOW_TRANSFERS, get_target_latency_ms,
 };
 
 /// The time constant of all estimates.
@@ -89,14 +89,17 @@ impl AdmissionWindow {
     pub fn get_size(&self) -> u64 {
         let latency_ms = self.latency_sum_ms / (self.answered_count + 1.0);
         let measured_count = self.count_within_target(latency_ms.clamp(MEMORY_MS / 4.0, MEMORY_MS));
-        if self.is_network_full() {
-            return (measured_count + MIN_WINDOW_TRANSFERS) as u64;
-        }
         // An attack raises the latency too, and a smaller window would not lower it again.
         let share = (self.own_entry_count / self.block_entry_count.max(1.0)).min(1.0);
-        let rated_count = (share * RATED_PENDING_TRANSFERS).min(self.max_rated_count);
+        let overload_count =
+            share * MIN_OVERLOAD_TRANSFERS_PER_SECOND * self.target_latency_ms / 1000.0;
+        let rated_count =
+            (overload_count.powi(2) / measured_count.max(1.0)).min(self.max_rated_count);
         let burst_count =
             BURST_TRANSFERS * (1.8 - 2.0 * latency_ms / self.target_latency_ms).clamp(0.0, 1.0);
+        // The first results of a load do not show yet what the client can settle.
+        let is_measured = self.active_ms >= MEMORY_MS / 2.0 && self.answered_count >= 1.0;
+        let burst_count = if self.is_network_full() && is_measured { 0.0 } else { burst_count };
         (measured_count.max(rated_count).max(burst_count) + MIN_WINDOW_TRANSFERS) as u64
     }
 
@@ -158,7 +161,7 @@ mod tests {
 
     #[test]
     fn rated_load_passes_a_network_that_is_slow_for_another_reason() {
-        let (rate, max_ms) = simulate_load(300, 1000, 1900);
-        assert!(rate > 28_500 && max_ms == 1900, "{rate}/s, {max_ms} ms");
+        let (rate, max_ms) = simulate_load(300, 1000, 2500);
+        assert!(rate > 28_500 && max_ms == 2500, "{rate}/s, {max_ms} ms");
     }
 }

@@ -72,12 +72,12 @@ pub const EXTENSION_INTERVAL_US: u64 = 50_000;
 /// The time after such a report for which the request is not repeated.
 pub const TIMEOUT_EXTENSION_US: u64 = 5 * EXTENSION_INTERVAL_US;
 
-/// The unanswered transfers that all clients together may have whatever the latency: the peak load
-/// for the promised 2 s, and a reserve.
-pub(crate) const RATED_PENDING_TRANSFERS: f64 = 64_000.0;
-/// Validators that cannot carry the peak load get at most this multiple of the target latency.
-pub(crate) const MAX_RATED_LATENCY_FACTOR: f64 = 2.5;
-/// The further transfers that a client takes while receipts are prompt: 2 s of the largest bank, which
+/// Below this rate of the whole network, a high latency is more likely an attack than an overload,
+/// and the window grows with the square of the ratio. At the peak load it holds 3.3 s.
+pub(crate) const MIN_OVERLOAD_TRANSFERS_PER_SECOND: f64 = 50_000.0;
+/// The window grows by at most this factor for that reason.
+pub(crate) const MAX_RATED_LATENCY_FACTOR: f64 = 4.0;
+/// The least window while receipts are prompt: 2 s of the largest bank, which
 /// thus needs no history.
 pub(crate) const BURST_TRANSFERS: f64 = 16_384.0;
 /// The transfers that may wait for their signature or for a gateway, unless a quarter of the measured
