@@ -11,6 +11,7 @@ use pelham_types::MAX_PAYLOAD_BYTES;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
+    time::Instant,
 };
 
 use super::{
@@ -18,6 +19,7 @@ use super::{
     body::{MAX_JSON_BYTES, discard_request, read_body},
     error::ApiError,
     response::ResponsePermit,
+    retry_delay::RetryDelay,
 };
 
 /// The largest message, beside two seconds of 50,000 transfers a second.
@@ -42,6 +44,7 @@ pub(super) struct Admission {
     streams: Arc<Semaphore>,
     max_pending_transfers: u32,
     settler: Settler,
+    retry_delay: RetryDelay,
     /// Refreshes the configuration, under which submissions are accepted.
     _refresh: JoinSet<()>,
 }
@@ -58,6 +61,7 @@ impl Admission {
             streams: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
             max_pending_transfers,
             settler,
+            retry_delay: RetryDelay::default(),
             _refresh,
         }
     }
@@ -155,13 +159,17 @@ impl Admission {
             true => Err(ApiError::from_overload("requests for this connector's cores")),
             false => Ok(()),
         });
+        let add_delay =
+            |error: ApiError| error.with_min_delay(self.retry_delay.record_refusal(Instant::now()));
         if let Err(error) = capacity {
             discard_request(request);
-            return Err(error);
+            return Err(add_delay(error));
         }
         let body = read_body(request, max_bytes, |count| self.reserve_bytes(count)).await?;
         // Many requests may have passed the first check while their bodies were on the way.
-        check_window().map(|()| body)
+        check_window().map_err(add_delay)?;
+        self.retry_delay.record_admission();
+        Ok(body)
     }
 
     fn reserve_bytes(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {

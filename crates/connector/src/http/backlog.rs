@@ -1,36 +1,45 @@
-//! Detects that requests arrive faster than the process has CPU time for.
+//! The threads that serve requests, and the backlog that shows when those lack CPU time.
 //!
-//! They then wait for their first poll, ahead of the client's own tasks. The client's window cannot
-//! see them. Only HTTP/2 needs this, because an HTTP/1.1 connection has one request at a time.
+//! The client's tasks stay on other threads. Behind a backlog its receipts would be late, and its window
+//! would shrink although the network has room. Only HTTP/2 requests are counted, because an HTTP/1.1
+//! connection has one at a time.
 //!
-//! A refusal takes a quarter of the CPU time of a payment, so a flood could turn all of it into refusals.
-//! Some requests are therefore always admitted, and the sockets are not read while the backlog is long.
+//! A refusal takes a quarter of the CPU time of a payment, so refusing a whole excess would lower the
+//! settled rate. Most of it waits in its sockets instead. See `journal/connector-overload.md`.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, time::Instant};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    time::Instant,
+};
 
-/// The requests that one thread checks in about 20 ms.
-const MAX_REQUESTS_PER_THREAD: usize = 256;
-/// From this many, no socket is read.
-const PAUSE_REQUESTS_PER_THREAD: usize = 2 * MAX_REQUESTS_PER_THREAD;
-/// One in this many requests of an excess is admitted, so payments keep over half of the CPU time.
-const ADMISSION_INTERVAL: usize = 4;
+/// A request that waits longer for its first poll shows an *excess*, during which no socket is read.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// A shorter queue takes a few milliseconds, so its wait has another cause.
+const MIN_QUEUE_LENGTH: usize = 64;
+/// One in this many requests of a lasting excess is refused, which takes a tenth of the CPU time.
+const REFUSAL_INTERVAL: usize = 3;
 /// A shorter excess is a burst or follows a pause, and is served.
-const MIN_EXCESS_TIME: Duration = Duration::from_millis(250);
+const MIN_EXCESS_TIME: Duration = Duration::from_secs(2);
 /// An excess has ended if it was not seen for this long.
-const MAX_EXCESS_GAP: Duration = Duration::from_millis(100);
+const MAX_EXCESS_GAP: Duration = Duration::from_millis(200);
 
 /// All servers of a process share its threads.
 static QUEUED_COUNT: AtomicUsize = AtomicUsize::new(0);
+/// The wait of the request that has started last.
+static QUEUE_DELAY_US: AtomicU64 = AtomicU64::new(0);
 static EXCESS: Mutex<Excess> = Mutex::new(Excess(None));
 
 /// Counts a request as queued, until it is dropped.
-pub(super) struct QueuedRequest(());
+pub(super) struct QueuedRequest(Instant);
 
 /// When the current or last excess was first and last seen.
 struct Excess(Option<(Instant, Instant)>);
@@ -38,13 +47,14 @@ struct Excess(Option<(Instant, Instant)>);
 impl QueuedRequest {
     pub fn new() -> Self {
         QUEUED_COUNT.fetch_add(1, Relaxed);
-        Self(())
+        Self(Instant::now())
     }
 }
 
 impl Drop for QueuedRequest {
     fn drop(&mut self) {
         QUEUED_COUNT.fetch_sub(1, Relaxed);
+        QUEUE_DELAY_US.store(self.0.elapsed().as_micros() as u64, Relaxed);
     }
 }
 
@@ -61,20 +71,26 @@ impl Excess {
 /// Returns whether a new submission must be refused.
 pub(super) fn must_refuse_submission() -> bool {
     static EXCESS_COUNT: AtomicUsize = AtomicUsize::new(0);
-    exceeds_backlog(MAX_REQUESTS_PER_THREAD)
+    must_pause_reads()
         && EXCESS.lock().record_time(Instant::now())
-        && !EXCESS_COUNT.fetch_add(1, Relaxed).is_multiple_of(ADMISSION_INTERVAL)
+        && EXCESS_COUNT.fetch_add(1, Relaxed).is_multiple_of(REFUSAL_INTERVAL)
 }
 
 /// Returns whether further requests must wait in their sockets.
 pub(super) fn must_pause_reads() -> bool {
-    exceeds_backlog(PAUSE_REQUESTS_PER_THREAD)
+    QUEUED_COUNT.load(Relaxed) > MIN_QUEUE_LENGTH
+        && Duration::from_micros(QUEUE_DELAY_US.load(Relaxed)) > MAX_QUEUE_DELAY
 }
 
-fn exceeds_backlog(requests_per_thread: usize) -> bool {
-    let count = QUEUED_COUNT.load(Relaxed);
-    count > requests_per_thread
-        && count > requests_per_thread * Handle::current().metrics().num_workers()
+/// Returns the runtime for connections. It has as many threads as that of the first caller, whose
+/// priority they inherit.
+pub(super) fn get_request_runtime() -> &'static Runtime {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(Handle::current().metrics().num_workers());
+        builder.thread_name("connector").enable_all().build().expect("threads can be created")
+    });
+    &RUNTIME
 }
 
 #[cfg(test)]
@@ -84,8 +100,8 @@ mod tests {
     #[test]
     fn only_a_lasting_excess_is_refused() {
         let (mut excess, origin) = (Excess(None), Instant::now());
-        let times_ms = [0, 100, 200, 300, 400, 600, 700, 800, 900];
-        let results = times_ms.map(|ms| excess.record_time(origin + Duration::from_millis(ms)));
-        assert_eq!(results, [false, false, false, true, true, false, false, false, true]);
+        let times_ms = (0..=2100).step_by(100).chain((2400..=4400).step_by(200));
+        let is_refused = |ms: &u64| excess.record_time(origin + Duration::from_millis(*ms));
+        assert_eq!(Vec::from_iter(times_ms.filter(is_refused)), [2000, 2100, 4400]);
     }
 }

@@ -52,6 +52,11 @@ impl ApiError {
         Self::new(StatusCode::INTERNAL_SERVER_ERROR, "failed", error.to_string())
     }
 
+    /// Raises `Retry-After` to `delay_s`.
+    pub(super) fn with_min_delay(self, delay_s: u32) -> Self {
+        Self { retry_after_s: self.retry_after_s.max(delay_s), ..self }
+    }
+
     pub(super) fn is_unavailable(&self) -> bool {
         self.status == StatusCode::SERVICE_UNAVAILABLE
     }

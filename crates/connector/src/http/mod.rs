@@ -25,6 +25,7 @@ mod poll_retries;
 mod reads;
 mod request_log;
 mod response;
+mod retry_delay;
 mod routes;
 mod scope;
 mod server;

@@ -42,6 +42,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     Service, TlsFiles, TokenFile,
     admission::Admission,
+    backlog::get_request_runtime,
     build_router,
     caller::Caller,
     metrics::Metrics,
@@ -187,7 +188,8 @@ impl Server {
             };
             let (policy, router, watcher) =
                 (self.policy_loader.subscribe(), self.router.clone(), graceful.watcher());
-            tokio::spawn(async move {
+            let socket = socket.into_std();
+            get_request_runtime().spawn(async move {
                 if let Err(error) = serve_socket(socket, policy, router, watcher).await {
                     tracing::debug!(%error, "connection failed");
                 }
@@ -230,11 +232,12 @@ fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
 }
 
 async fn serve_socket(
-    socket: TcpStream,
+    socket: io::Result<std::net::TcpStream>,
     mut policy: PolicyReceiver,
     router: Router,
     watcher: Watcher,
 ) -> io::Result<()> {
+    let socket = TcpStream::from_std(socket?)?;
     socket.set_nodelay(true)?;
     let peer = socket.peer_addr()?;
     let stream_signal = Arc::new(AtomicBool::new(false));

@@ -1,7 +1,7 @@
 //! The interface `iso20022`: each bank pays by pacs.008 through its connector, and reads through it.
 //!
-//! The connectors are the product's server, on loopback, on the threads `clients` of this process. The
-//! banks' own systems run on the threads `callers`. Each request has one message.
+//! The connectors are the product's server, on loopback, on the threads `connector` and `clients` of this
+//! process. The banks' own systems run on the threads `callers`. Each request has one message.
 
 mod http;
 mod message;
