@@ -43,3 +43,19 @@ Segmentation and receive offload were already in use; `sendmmsg` was not tried.
 - Parity for retransmissions let a lying peer exceed its traffic bound. Both now share one credit.
 - Reordering by 2 ms, with no loss, already cut a 4 MB/s link to a fifth: overtaken packets counted as congestion. A receiver that
   sees reordering now tells the sender to judge loss by time alone.
+
+## Client connections, on one machine
+
+The kernel had no netem. So the benchmark's own namespace got `ip link set lo mtu 1500 gso_max_segs 1` and an nftables rule that drops 1% of the TCP packets, and a temporary patch limited `--link-delay-ms` to TCP and chose the congestion control.
+Without that patch the delay line was the bottleneck. Single runs on 16 shared cores:
+
+    pelham-bench run --validators 13 --rate 10000 --watchers 13 --link-delay-ms 15 --duration 8 --random-ids
+
+| p99 in ms | receipts | the worst bank's | payloads | the worst creditor's |
+| --- | --- | --- | --- | --- |
+| no loss | 304 | 336 | 309 | 322 |
+| 1% loss, BBR, which is the default | 337 | 410 | 399 | 465 |
+| 1% loss, CUBIC | 1,424 | 1,729 | 1,466 | 1,630 |
+
+So the streams fall behind only on a kernel that refuses BBR. With it, receipts stay within 25%, and payloads do not: 80 to 140 ms are a few retransmissions, which QUIC would need too. Neither QUIC nor more connections were measured.
+Under `mixed` and `random` at 16,000/s the payloads' p99 was 5.3 s without loss and 7.1 s with it, while 16 to 25% of them came through read replicas. That path was not traced, and is where I would look next.

@@ -31,3 +31,12 @@ Three more options were considered for 0.6.0, and not tried.
 **Tests.** `messages_of_a_finished_bundle_are_skipped` and `a_blocked_write_times_out_only_after_its_bundle_is_finished`.
 
 **Cost.** A gateway that sends heartbeats but does not read keeps its connection until the blocked bundle is finished. Its queue no longer holds any bundle's bytes.
+
+## Probes
+
+0.7.0 closes the open case. The objection to waiting for the primary was that a slow reader looks like a slow uplink. A *later* upload to another gateway tells them apart, as in TCP's RACK: if that is prompt, the link was not the cause.
+A client that has no other upload sends 8 KiB of padding. A slow probe gives an estimate of the link's rate, after twice whose time the bundle is copied anyway, so no gateway can hold it for ever.
+
+A Byzantine target can delay its probe, so probes rotate over the gateways at doubling intervals. Each such target doubles the wait, from about 110 ms.
+
+**Tests.** `bundle_is_not_copied_while_it_crosses_a_slow_uplink` was the expected failure. `unread_bundle_is_copied_once_a_probe_shows_that_the_uplink_could_have_carried_it` has both cases. The table above was not measured again.
