@@ -18,7 +18,7 @@ const AUTHOR_EXCLUSION_ROUNDS: u64 = 64;
 /// A validator speculates in vain in at most one round of this many, on average.
 const ROUNDS_PER_FAILURE: u64 = 32;
 /// The failures that do not yet stop it.
-const TOLERATED_FAILURE_COUNT: u64 = 1;
+const TOLERATED_FAILURE_COUNT: u64 = 3;
 
 /// What the choice of batches reads.
 pub(crate) struct Candidates<'a> {

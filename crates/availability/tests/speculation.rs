@@ -80,6 +80,6 @@ fn authors_that_take_turns_cause_at_most_one_failure_in_32_rounds() {
         let turns = (2..2 + 640).step_by(interval).zip((0..24).cycle());
         let failures =
             turns.filter(|(round, author)| run_round(&mut availability, *round, *author, MISSING));
-        assert!((2..=22).contains(&failures.count()), "every {interval} rounds");
+        assert!((4..=24).contains(&failures.count()), "every {interval} rounds");
     }
 }

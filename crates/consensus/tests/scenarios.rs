@@ -169,9 +169,11 @@ fn split_or_stalled_round_adds_the_three_lowest_tags() {
     let (mut split, proposals) = vote_for_lowest_tag();
     split.receive_votes(1..2, &proposals[1]);
     split.receive_votes(2..3, &proposals[2]);
-    assert_eq!(split.take_step(TIMEOUTS.step_us).votes, [], "f + k dissenters split no round");
+    assert_eq!(split.take_step(0).votes, [], "f + k dissenters split no round");
     split.receive_votes(3..4, &proposals[3]);
-    assert_eq!(split.take_step(TIMEOUTS.step_us).votes, proposals[1..4]);
+    assert_eq!(split.take_step(0).votes, proposals[1..4]);
+    assert_eq!(split.take_step(TIMEOUTS.step_us - 1).votes, []);
+    assert_eq!(split.take_step(1).votes[0], proposals[4]);
 
     let (mut stalled, proposals) = vote_for_lowest_tag();
     stalled.receive_votes(0..2, &proposals[0]);
@@ -187,9 +189,9 @@ fn repeated_adoptions_do_not_delay_the_votes_of_a_split_round() {
         scenario.build_proposal(0, scenario.get_genesis(), variant_index, &[])
     });
     scenario.receive_votes(0..2, &first);
-    assert_eq!(scenario.take_step(TIMEOUTS.step_us).votes, [first]);
+    assert_eq!(scenario.take_step(0).votes, [first]);
     scenario.receive_votes(1..3, &second);
-    let votes = scenario.take_step(TIMEOUTS.step_us).votes;
+    let votes = scenario.take_step(0).votes;
     assert_eq!((&votes[0], &votes[1..]), (&second, &proposals[1..4]));
 }
 
