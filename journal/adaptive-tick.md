@@ -17,12 +17,22 @@ that took CPU time got no relief. Every timeout derives from the tick, so a tick
 | 45 | 15.1 | 12% | 77% | 543 / 867 |
 | 70 | 12.8 | 11% | 32% | 512 / 660 |
 
-The running time hardly shows the shortage, and the time in the run queue does. The best tick is where the thread is runnable for a little over half of the time. Hence 1.5 times the running time plus twice the queued time.
+The running time hardly shows the shortage, and the time in the run queue does. The best tick is where the thread is runnable for a little over half of the time. Hence 1.5 times the running time plus a multiple of the queued time.
 
 | adaptive, from a lower limit of 10 ms | tick | p50 / p99 ms |
 | --- | --- | --- |
 | twice the queued time | 46 to 62 | 405 / 587 |
 | 1.4 times | 47 to 53 | 431 / 1,154 |
+
+120 validators at 30,000/s on a quiet machine of 32 cores without AVX-512, one run of 7 s each. Attacks are `mixed` with `traffic`.
+
+| multiple of the queued time | no faults: p50 / p99 ms | attack | attack by pauses |
+| --- | --- | --- | --- |
+| 1.3 or 1.5 | 1,415 / 2,341 | 3,187 / 6,287 | 2,662 / 5,464 |
+| 2 | 1,096 / 1,630 | 2,710 / 5,517 | 2,495 / 4,706 |
+| 2.7 | 1,060 / 1,620 | 2,382 / 5,341 | |
+
+A tick that is too short costs far more than one that is too long, and does not even make rounds faster. The multiple is therefore 2.5.
 
 ## Options not taken
 

@@ -45,7 +45,8 @@ pub struct TimingPolicy {
     /// Collection ends this long after the own proposal, at the latest. That proposal brings
     /// every honest peer into the round, so a round trip and a tick cover all of their proposals.
     pub collection_us: u64,
-    /// The longest time that a first vote waits for the ACKs of the batches that have arrived.
+    /// The longest time that a first vote waits for the ACKs of the batches that have arrived. Over
+    /// short links the tick leaves time for them.
     pub ack_wait_us: u64,
     /// How long after the first vote an undecided round counts as split.
     pub stall_us: u64,
@@ -124,7 +125,7 @@ impl TimingPolicy {
             grace_us: tick_us.max(round_trip_us) / 2,
             proposal_gap_us: tick_us.max(round_trip_us) / 4,
             collection_us: tick_us + 3 * round_trip_us / 2,
-            ack_wait_us: tick_us / 2,
+            ack_wait_us: tick_us.min(round_trip_us) / 2,
             stall_us: (8 * step_us).max(MIN_STALL_US),
             idle_round_us: 1_000_000,
             clock_interval_us: 500_000,

@@ -9,7 +9,7 @@ use pelham_types::{Timing, ValidatorIndex};
 /// The tick per unit of running time, so that a frame thread is idle for a third of each step.
 const RUNNING_TIME_PERCENT: u64 = 150;
 /// The tick per unit of time in the run queue. Shared cores are then about 85% busy.
-const QUEUED_TIME_PERCENT: u64 = 200;
+const QUEUED_TIME_PERCENT: u64 = 250;
 /// The moving average of the demand covers about this many steps.
 const AVERAGED_STEP_COUNT: u64 = 8;
 /// A validator advertises at once if its demand has changed by more than the tick over this number.
@@ -146,11 +146,11 @@ mod tests {
         for (validator_count, usage_ms, interval_ms, expected_ms) in [
             (120, [2, 1], 60, 10),
             (120, [20, 0], 60, 29),
-            (120, [8, 30], 60, 71),
+            (120, [8, 30], 60, 86),
             // The work between the steps of an idle network does not count.
-            (120, [8, 30], 1000, 71),
+            (120, [8, 30], 1000, 86),
             // Four validators cannot cause this queue.
-            (4, [2, 40], 60, 18),
+            (4, [2, 40], 60, 22),
             (120, [100, 900], 60, 1000),
         ] {
             let advertisements = list_advertisements(validator_count, usage_ms, interval_ms);
