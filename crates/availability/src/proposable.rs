@@ -86,6 +86,9 @@ pub(crate) struct Speculation {
     unchecked: Vec<BatchId>,
     /// The first round in which each author is trusted again.
     trusted_from_rounds: Vec<Round>,
+    /// The authors whose latest checked batch had the ACKs of the timely validators. One that gives
+    /// its batches to few validators is thus distrusted before any of them fails.
+    broadcasting_authors: MemberSet,
     /// The round by which all failures are paid for.
     debt_end_round: Round,
 }
@@ -95,6 +98,7 @@ impl Speculation {
         Self {
             unchecked: Vec::new(),
             trusted_from_rounds: vec![0; validator_count],
+            broadcasting_authors: MemberSet::default(),
             debt_end_round: 0,
         }
     }
@@ -102,10 +106,13 @@ impl Speculation {
     /// Returns the authors whose available batches a speculative proposal of `round` includes.
     pub fn list_trusted_authors(&self, round: Round) -> MemberSet {
         let is_active = self.debt_end_round <= round + TOLERATED_FAILURE_COUNT * ROUNDS_PER_FAILURE;
-        ValidatorIndex::enumerate(&self.trusted_from_rounds)
-            .filter(|(_, first_round)| is_active && round >= **first_round)
-            .map(|(author, _)| author)
-            .collect()
+        let authors = self.broadcasting_authors.iter();
+        authors.filter(|author| is_active && self.is_trusted(*author, round)).collect()
+    }
+
+    fn is_trusted(&self, author: ValidatorIndex, round: Round) -> bool {
+        self.broadcasting_authors.contains(author)
+            && round >= self.trusted_from_rounds[usize::from(author)]
     }
 
     /// Notes what a speculative proposal of `round` would include if all authors were trusted.
@@ -119,16 +126,20 @@ impl Speculation {
 
     /// Checks, at the first vote of `round`, that the timely validators find those batches available.
     pub fn finish_check(&mut self, round: Round, candidates: &Candidates) {
-        let is_unconfirmed = |version| {
-            !candidates.has_timely_readies(version) && !candidates.has_timely_acks(version)
-        };
         let mut has_failed = false;
-        for id in self.unchecked.drain(..) {
-            if candidates.find_version(&id).is_some_and(is_unconfirmed) {
-                let first_round = &mut self.trusted_from_rounds[usize::from(id.name.author)];
-                has_failed |= round >= *first_round;
-                *first_round = round + AUTHOR_EXCLUSION_ROUNDS;
+        for id in std::mem::take(&mut self.unchecked) {
+            let (author, Some(version)) = (id.name.author, candidates.find_version(&id)) else {
+                continue;
+            };
+            if candidates.has_timely_acks(version) {
+                self.broadcasting_authors.insert(author);
+                continue;
             }
+            if !candidates.has_timely_readies(version) {
+                has_failed |= self.is_trusted(author, round);
+                self.trusted_from_rounds[usize::from(author)] = round + AUTHOR_EXCLUSION_ROUNDS;
+            }
+            self.broadcasting_authors.remove(author);
         }
         if has_failed {
             let max_end_round = round + (TOLERATED_FAILURE_COUNT + 1) * ROUNDS_PER_FAILURE;

@@ -23,7 +23,7 @@ struct Replies {
     absent: Range<u16>,
 }
 
-const CONFIRMING: Replies = Replies { ackers: 0..0, ready_senders: 1..17, absent: 0..0 };
+const COMPLETE: Replies = Replies { ackers: 15..23, ready_senders: 0..0, absent: 0..0 };
 const MISSING: Replies = Replies { ackers: 0..0, ready_senders: 0..0, absent: 0..0 };
 
 /// Runs `round` with a batch of `author` that has 14 ACKs at the proposal. Returns whether a
@@ -48,28 +48,30 @@ fn run_round(availability: &mut Availability, round: Round, author: u16, replies
 }
 
 #[test]
-fn author_stays_trusted_only_if_timely_validators_have_confirmed_its_batch() {
-    for (replies, is_trusted) in [
-        (CONFIRMING, true),
-        (Replies { ready_senders: 1..16, ..MISSING }, false),
-        (Replies { ready_senders: 1..9, absent: 16..24, ..MISSING }, true),
-        (Replies { ackers: 15..23, ..MISSING }, true),
-        (Replies { ackers: 15..22, ..MISSING }, false),
+fn author_is_trusted_after_timely_acks_and_excluded_without_timely_readies() {
+    for (replies, expected_inclusions) in [
+        (COMPLETE, [true, true]),
+        (Replies { absent: 16..24, ..MISSING }, [true, true]),
+        (Replies { ackers: 15..22, ready_senders: 1..17, ..MISSING }, [false, true]),
+        (Replies { ready_senders: 1..10, absent: 17..24, ..MISSING }, [false, true]),
+        (Replies { ackers: 15..22, ready_senders: 1..16, ..MISSING }, [false, false]),
     ] {
         let mut availability = create_availability();
-        assert!(run_round(&mut availability, 2, 5, replies));
-        assert_eq!(run_round(&mut availability, 3, 5, CONFIRMING), is_trusted);
-        assert!(run_round(&mut availability, 4, 6, CONFIRMING), "another author");
-        assert!(run_round(&mut availability, 66, 5, CONFIRMING), "the exclusion has ended");
+        assert!(!run_round(&mut availability, 2, 5, COMPLETE), "the first batch");
+        assert!(run_round(&mut availability, 3, 5, replies));
+        let inclusions = [4, 5].map(|round| run_round(&mut availability, round, 5, COMPLETE));
+        assert_eq!(inclusions, expected_inclusions);
+        assert!(run_round(&mut availability, 67, 5, COMPLETE), "an exclusion has ended");
     }
 }
 
 #[test]
 fn excluded_author_cannot_stop_the_speculation_on_others() {
     let mut availability = create_availability();
-    for round in (2..200).step_by(2) {
-        assert_eq!(run_round(&mut availability, round, 5, MISSING), round == 2);
-        assert!(run_round(&mut availability, round + 1, 6, CONFIRMING));
+    for round in (2..200).step_by(3) {
+        run_round(&mut availability, round, 5, COMPLETE);
+        assert_eq!(run_round(&mut availability, round + 1, 5, MISSING), round == 2);
+        assert_eq!(run_round(&mut availability, round + 2, 6, COMPLETE), round > 2);
     }
 }
 
@@ -78,8 +80,10 @@ fn authors_that_take_turns_cause_at_most_one_failure_in_32_rounds() {
     for interval in [3, 8, 16, 31, 33] {
         let mut availability = create_availability();
         let turns = (2..2 + 640).step_by(interval).zip((0..24).cycle());
-        let failures =
-            turns.filter(|(round, author)| run_round(&mut availability, *round, *author, MISSING));
+        let failures = turns.filter(|&(round, author)| {
+            run_round(&mut availability, round, author, COMPLETE);
+            run_round(&mut availability, round + 1, author, MISSING)
+        });
         assert!((4..=24).contains(&failures.count()), "every {interval} rounds");
     }
 }

@@ -481,6 +481,14 @@ fn first_vote_waits_briefly_for_unsynced_batches() {
 }
 
 #[test]
+fn first_vote_waits_for_no_batch_if_the_round_lacks_spare_validators() {
+    let mut scenario = Scenario { has_unsynced_batches: true, ..Scenario::new() };
+    let proposals = scenario.receive_proposals(0..3);
+    scenario.take_step(0);
+    assert_eq!(scenario.take_step(TIMEOUTS.round_trip_us).votes, proposals[..1]);
+}
+
+#[test]
 fn late_validator_with_enough_proposals_votes_after_the_normal_gap() {
     let mut scenario = Scenario { is_late: true, ..Scenario::new() };
     let proposals = scenario.receive_proposals(0..3);

@@ -14,7 +14,7 @@ use rand::Rng;
 use super::{AddressedMessage, Behavior, Context};
 use crate::{Coalition, junk::sign_junk_bundle};
 
-/// Each member of [`Division::RotatingAcks`] authors once in this many rounds, which outlast its exclusion.
+/// Each member of [`Division::RotatingAcks`] attacks once in this many rounds, which outlast its exclusion.
 const ROTATION_ROUNDS: u64 = 66;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,8 +25,8 @@ pub(crate) enum Division {
     /// At most f honest validators, and the partially cut ones, get the coalition's ACKs and READYs.
     /// If those proposed the batch too early, the others could not vote for their blocks.
     SelectiveAcks,
-    /// The same by one author at a time, each too rarely to be excluded from speculation. Its batch has
-    /// too few honest holders.
+    /// The same by one author at a time, each too rarely to be excluded from speculation. That batch has
+    /// too few honest holders, and its others earn trust.
     RotatingAcks,
 }
 
@@ -76,12 +76,6 @@ impl DividedBatches {
         Self { division, authored_round: 0, bundles: Vec::new(), unanswered: Vec::new() }
     }
 
-    fn is_authoring(&self, coalition: &Coalition, round: Round) -> bool {
-        let position = coalition.members.iter().take_while(|it| *it != coalition.own_index).count();
-        let first_round = ROTATION_ROUNDS * position as u64 / coalition.members.len() as u64;
-        self.division != Division::RotatingAcks || round % ROTATION_ROUNDS == first_round
-    }
-
     /// Returns the recipients of each variant of `name`, and those of the coalition's ACKs for it.
     fn choose_recipients(&self, coalition: &Coalition, name: BatchName) -> Vec<[MemberSet; 2]> {
         let collect_set =
@@ -95,6 +89,12 @@ impl DividedBatches {
         let bounds = coalition.network.bounds;
         let rng = &mut coalition.create_shared_rng("selective-acks", name.round);
         let honest = coalition.shuffle_honest(rng);
+        let position = coalition.members.iter().take_while(|it| *it != name.author).count();
+        let attacked_round = ROTATION_ROUNDS * position as u64 / coalition.members.len() as u64;
+        if self.division == Division::RotatingAcks && name.round % ROTATION_ROUNDS != attacked_round
+        {
+            return vec![[collect_set(&honest); 2]];
+        }
         let min_holder_count = (bounds.quorum - bounds.get_fault_count()).min(honest.len());
         let holder_count = match self.division {
             Division::RotatingAcks => min_holder_count,
@@ -164,7 +164,7 @@ impl Behavior for DividedBatches {
             Message::Consensus(message) => message.get_proposal_round().unwrap_or(0),
             _ => return vec![addressed],
         };
-        if round > self.authored_round && self.is_authoring(context.coalition, round) {
+        if round > self.authored_round {
             self.authored_round = round;
             let name = BatchName { round, author: context.coalition.own_index };
             let variants = (0..).zip(self.choose_recipients(context.coalition, name));
