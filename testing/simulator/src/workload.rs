@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use pelham_crypto::signature::SigningKey;
 use pelham_execution::{ExecutedBlock, PayloadCommitment};
 use pelham_types::{
-    AccountId, Action, Bundle, EncodedBundle, Instruction, Network, OPERATOR, Operation, Outcome,
-    ProposedAction, TransferId, client_protocol::Cursor,
+    AccountId, Action, Bundle, EncodedBundle, Height, Instruction, Network, OPERATOR, Operation,
+    Outcome, ProposedAction, TransferId, client_protocol::Cursor,
 };
 use rand::{Rng, seq::IndexedRandom};
 
@@ -31,6 +31,8 @@ pub(crate) struct Workload {
     deferred_payments: DeferredPayments,
     /// The position of each certified transfer.
     pub cursors: BTreeMap<(AccountId, TransferId), Cursor>,
+    /// The highest height among `cursors`.
+    pub last_entry_height: Height,
     /// Each bundle that has a certified entry.
     pub payloads: Vec<PayloadCommitment>,
     pub timings: Vec<BundleTiming>,
@@ -53,6 +55,7 @@ impl Workload {
             certified,
             deferred_payments: DeferredPayments::default(),
             cursors,
+            last_entry_height: 0,
             payloads,
             timings,
         }
@@ -169,6 +172,7 @@ impl Workload {
     pub fn add_block(&mut self, now_us: u64, block: &ExecutedBlock) -> Result<(), Violation> {
         for (position, entry) in (0..).zip(&block.entries) {
             let cursor = Cursor { height: block.header.height, position };
+            self.last_entry_height = cursor.height;
             if self.cursors.insert(entry.get_key(), cursor).is_some() {
                 return Err(Violation::DuplicateTransfer(entry.debtor, entry.instruction.id));
             }

@@ -51,10 +51,9 @@ impl Simulation {
 
     /// Returns whether the validator serves every receipt, and has voted since the last fault.
     fn has_rejoined(&self, index: ValidatorIndex) -> bool {
-        let last_height = self.workload.payloads.last().map_or(0, |last| last.address.height);
         self.get_process(index).is_some_and(|process| {
             process.voted_at_us > self.scenario.duration_us
-                && process.store.get_certified_height() >= last_height
+                && process.store.get_certified_height() >= self.workload.last_entry_height
                 && process.store.get_missing_heights().is_empty()
                 && process.node.get_status().phase == Phase::Ready
         })
