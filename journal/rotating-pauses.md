@@ -47,6 +47,8 @@ A run also counts as short if it lasts under half of its pause, and not only und
 
 On real processes, on a busy machine at 5,000/s, the first two changes took a round from 189 to 142 ms in one run each.
 
+On 120 machines a round then took 161 and 184 ms in two runs, and p99 was 1,205 and 1,738 ms, against 3,066 before on other machines.
+
 ## Left
 
 An attacker can still choose a turn just below a victim's time to verify, sign, fsync and send. Pairings and the ticket take 40% of that CPU time. Victims could also defer batches and replies until after their vote.

@@ -22,7 +22,8 @@ Without that wait, many ACKs miss the vote's frame, and their batch loses a roun
 
 On real processes, 60 validators on 16 cores at 8,000/s with a tick of 50 ms, the first three rows gave 356 / 444, 341 / 433 and 310 / 420. The wait gained nothing there. With 120 validators under `mixed`, a flood kept the
 batch log busy, so every vote waited for half a tick: rounds took 437 ms against 390, in one run each. The wait is therefore also at most half a round trip.
-On that saturated machine only about half of the batches make the next round.
+On 120 machines the wait took p99 without faults from 452 to 363 ms, in one run each. Under attack every vote waited in full there too, 12 ms of a round of 120. It now applies only if n - f proposals have arrived.
+On the saturated single machine only about half of the batches make the next round.
 
 Every batch now leaves with the proposal. Small clusters on one machine, which rarely speculate, lose up to one tick of 10 ms.
 
@@ -45,6 +46,9 @@ Instead each validator checks its own batches. At its first vote it applies the 
 
 - Validators whose proposals are missing count as untimely. Otherwise a validator that is cut off after its proposal would blame every author.
 - One failure was first tolerated, and the second stopped speculation. On real processes under `mixed`, each withholding author failed once, at its own time, and that kept speculation off for the whole run. Three are tolerated now.
+- That was not enough. On 120 machines under `mixed`, 6% of a validator's checks failed, most blocks had no batch of the previous round, and p99 was no better than without speculation: 1,272 and 1,295 ms against 1,103.
+  Under `equivocate`, which has no withholding authors, the stages from batch to certificate took 263 ms against 357. Exclusions lapsed between a withholder's failures. So trust now needs the timely ACKs for the author's latest batch.
+  With 48 processes under `mixed` and `random`, two runs each, failed checks fell from 3.8% to 0.1%, and the time without speculation from 26-38% to none.
 - Under `fast-random` speculation costs finalizations: 54% against 57%, with a p99 of 1,496 against 1,077 ms in six seeds. The mean of the slowest quarter is 6% higher.
 
 ## Not built

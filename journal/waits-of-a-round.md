@@ -15,6 +15,9 @@ A temporary trace of every step in the simulator: n = 48, `mixed`, `random`, `--
 The first 39 ms are a round trip and the CPU time of a broadcast. A collection cannot be shorter, because the first proposer may be the one that brings the others into the round. The vote's fsync, broadcast and flight take 25 ms.
 A returning victim adds a one-way trip: it lacks READYs, so it can only adopt. Without any CPU cost a round takes 66 ms under this attack, and 50 without faults.
 
+Ten of 120 real machines, traced under the same attack at 30,000/s, had rounds of 120 ms. The first vote left 58 ms after the own proposal, against 37 without faults, of which 12 were the wait for ACKs that has since been dropped.
+A proposal's poll took 3 ms and its burst 2 to 5, but up to 18 with a large batch. The other 60 ms passed between the votes and the notarization, against 22 without faults. The frame thread was idle for three quarters of the time.
+
 A transfer takes half a round to be sealed, one or two to be proposed, and one and a half to be certified. Its p99 adds almost four rounds that Byzantine proposers waste, or a gateway's cut-off.
 
 ## Kept
