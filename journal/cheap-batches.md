@@ -22,6 +22,8 @@ The plan was a bitmap and one hash for each peer, with a fallback to single hash
 All but the first and the last were reasoned, not built. A universal hash suffices because the key is fresh, and neither it nor the hashes leave the encrypted link.
 Shorter hashes do not: the equivocating authors get about 2^46 tries a year.
 
+An ACK that precedes its batch's verification stays in its message. The first version copied it into its slot, a cache miss for each: handling ACKs and READYs took 1.00 ms a round on a shared machine, and 0.68 after, in one run each.
+
 Counting changed too. A slot has its stored digest inline, with the counts of its sets. The names with bundles are a set, where each poll had scanned all unsettled names: 0.8 ms a round in an idle network.
 
 ## Syncs and signature checks
@@ -29,7 +31,10 @@ Counting changed too. A slot has its stored digest inline, with the counts of it
 An ACK leaves only with a step, and no step comes before its tick. So verification and the sync start at the next tick, less their recent peak latency and an eighth of a tick.
 Once that time has passed, as while a step waits for the network, the earlier rule applies. One sync a round was the plan, but a batch that arrives shortly before a step would then miss it.
 
-A check with an invalid signature is repeated for each batch. That bans the author, so each Byzantine validator causes it once, and bisection was not worth building.
+With the adaptive tick, a saturated machine had 2 syncs of the vote log and 4.5 of the batch log in a round, against 9 in all before. **The target of 3 is missed.** ACKs now leave with the vote of their batch's round,
+so any longer wait is on the critical path.
+
+A batch whose digest is already available gets no signature check, like a fetched one. That was not measured. A check with an invalid signature is repeated for each batch. That bans the author, so each Byzantine validator causes it once, and bisection was not worth building.
 
 ## Bytes from packet to log: not built
 

@@ -28,6 +28,21 @@ These changes were timed only together with [those for batches](cheap-batches.md
 **The peak memory of a 10 s run did not fall**: 233 MiB against 234 under attack, at three rounds a second. Caches that count heights do not fill in so few rounds, and retained free memory offsets the rest.
 Page faults still took 5 to 9 ms a round on the shared machine, whose free pages return to the host.
 
+What remains, in MiB for each validator, from `perf record -e page-faults` over 23 rounds of 6,700 transfers under attack:
+
+| first touch by | MiB |
+| --- | --- |
+| executed blocks: entries and their trees | 33 |
+| decoded batches and chunks | 23 |
+| the gateway's encoded bundles | 21 |
+| look-ups and staging of IDs | 18 |
+| the author's messages with all chunks | 16 |
+| the log's buffers | 11 |
+| memtables | 10 |
+| everything | 201 |
+
+Most of it is retained for a count of rounds, so it shrinks as rounds get faster.
+
 ## Not done
 
 | option | why |

@@ -1,6 +1,6 @@
 //! Verification of admitted batches, with one signature check for many bundles.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use pelham_crypto::{erasure::Chunk, signature::SignedDigest};
 use pelham_types::{Batch, Digest, HashedBatch, MemberSet, Network, ValidatorIndex};
@@ -42,16 +42,23 @@ impl AdmittedBatches {
         mut self,
         verify_signatures: impl Fn(&[SignedDigest]) -> bool,
     ) -> VerifiedBatches {
+        // An honest validator has verified the signatures of an available digest.
+        let available = self.batches.iter().filter(|it| !it.available_digests.is_empty());
+        let available_names = BTreeSet::from_iter(available.map(|it| it.batch.name));
         let mut batches = self.hash_batches();
+        let has_valid_signatures = |batches: &[AcceptedBatch]| {
+            let batches = batches.iter().filter(|it| !available_names.contains(&it.batch.id.name));
+            let bundles =
+                batches.flat_map(|it| it.batch.batch.bundles.iter().zip(&it.batch.bundle_digests));
+            self.network.verify_bundles(bundles, &verify_signatures)
+        };
         let mut faulty_authors = MemberSet::default();
         let mut chunk_verdicts = self.verify_chunks(&batches).into_iter();
-        let are_signatures_valid = self.has_valid_signatures(&batches, &verify_signatures);
+        let are_signatures_valid = has_valid_signatures(&batches);
         batches.retain(|accepted| {
             let verdicts = chunk_verdicts.by_ref().take(accepted.chunks.len());
             let is_valid = verdicts.filter(|is_valid| *is_valid).count() == accepted.chunks.len()
-                && (are_signatures_valid
-                    || self
-                        .has_valid_signatures(std::slice::from_ref(accepted), &verify_signatures));
+                && (are_signatures_valid || has_valid_signatures(std::slice::from_ref(accepted)));
             if !is_valid {
                 faulty_authors.insert(accepted.batch.id.name.author);
             }
@@ -79,16 +86,5 @@ impl AdmittedBatches {
             pairs.map(|(bundle, chunk)| (&bundle.chunk_root, bundle.get_payload_length(), chunk));
         let index = self.network.get_chunk_index(self.own_index);
         self.network.erasure_code.verify_chunks(index, &Vec::from_iter(items))
-    }
-
-    fn has_valid_signatures(
-        &self,
-        batches: &[AcceptedBatch],
-        verify_signatures: impl Fn(&[SignedDigest]) -> bool,
-    ) -> bool {
-        let bundles = batches.iter().flat_map(|accepted| {
-            accepted.batch.batch.bundles.iter().zip(&accepted.batch.bundle_digests)
-        });
-        self.network.verify_bundles(bundles, verify_signatures)
     }
 }

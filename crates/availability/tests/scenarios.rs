@@ -505,3 +505,36 @@ fn each_short_ack_of_a_message_counts_as_soon_as_its_own_batch_is_stored() {
         assert_eq!(digests.count(), stored_count);
     }
 }
+
+#[test]
+fn available_batch_needs_a_valid_chunk_but_no_signature_check() {
+    for (is_available, chunk_index, expected) in [(false, 0, 0), (true, 0, 1), (true, 1, 0)] {
+        let mut scenario = Scenario::new();
+        let bundle = scenario.build_bundle(AccountId(1), 1);
+        let (id, batch) = scenario.build_batch(1, bundle, ValidatorIndex(chunk_index));
+        if is_available {
+            scenario.receive_message(1..3, &build_explicit_ready(id));
+        }
+        scenario.availability.handle_message(AUTHOR, batch);
+        let admitted = scenario.availability.admit_batches(0, |_| false).unwrap();
+        let verified = admitted.verify_batches(|signatures| signatures.is_empty());
+        let accepted = scenario.availability.add_verified_batches(verified);
+        assert_eq!(accepted.len(), expected, "{is_available}, chunk {chunk_index}");
+    }
+}
+
+#[test]
+fn forged_bundle_costs_only_its_author_an_ack() {
+    let mut scenario = Scenario::new();
+    let mut forged = scenario.build_bundle(AccountId(1), 1);
+    forged.bundle.instructions[0].amount = 2;
+    let (_, forged) = scenario.build_batch(1, forged, ValidatorIndex(0));
+    scenario.availability.handle_message(AUTHOR, forged);
+    let mut honest = Availability::new(scenario.network.clone(), ValidatorIndex(4));
+    honest.start_signing(1);
+    let bundles = [1, 2].map(|debtor| Arc::new(scenario.build_bundle(AccountId(debtor), 3)));
+    let id = honest.seal_batch(1, CLOCK, bundles.into()).batch.id;
+    let batch = honest.build_batch_message(1, ValidatorIndex(0)).unwrap();
+    assert_eq!(scenario.receive_message(4..5, &batch), [build_ack(id)]);
+    assert!(scenario.availability.get_faulty().iter().eq([AUTHOR]));
+}
