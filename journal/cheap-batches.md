@@ -53,7 +53,7 @@ A quiet machine of 32 cores without AVX-512, alternating runs, in ms for each va
 | c14c855d | 77.3, 73.9 | 34.7, 33.3 | 14.6, 13.9 | 1.9, 1.8 | 19.2, 17.7 | 2.7, 2.8 | 1,952, 1,833 | 3,414, 3,052 |
 | f208cc1e, with the memory changes | 66.7, 65.3, 66.8 | 30.0, 29.9, 30.9 | 11.8, 11.5, 11.5 | 0.9, 1.0, 1.1 | 15.7, 15.1, 15.8 | 3.1, 3.2, 3.1 | 1,719, 1,681, 1,574 | 2,798, 2,937, 2,925 |
 
-The flood is limited by time, so faster rounds alone lower its share of each. The four commits were not timed apart. By thread and symbol, the fewer syncs explain the log thread, and SipHash and the search for a version had taken 0.7 ms.
+The flood is limited by time, so faster rounds alone lower its share of each. Only the memory changes were also [timed alone](fresh-memory.md#measurements). By thread and symbol, the fewer syncs explain the log thread, and SipHash and the search for a version had taken 0.7 ms.
 On a shared machine without faults, SIMD lanes took the chunks' verification from 0.64 to 0.38 ms. They gained nothing for the bundles' digests there (0.70 against 0.87), whose bundles of 50 transfers already fill four lanes.
 
 Three quarters of the verifier's time is now Ed25519, mostly for the flood's bundles. Only less admitted junk, shorter random weights or the AVX-512 kernels reduce that.

@@ -23,10 +23,17 @@ A profile attributes a fault to whoever touches a page first, which is often a s
 
 ## Measurements
 
-These changes were timed only together with [those for batches](cheap-batches.md#measurements). In the profiles of a shared machine, the executor's writes of the history fell from 0.70 to 0.25 ms a round, in different scenarios, and syncs from 1.36 to 0.83.
+These changes alone, in alternating runs on a quiet machine of 32 cores without AVX-512. Both commits were overloaded, with a p99 of 10 to 12 s. The parent's first run, on a cold machine, exceeded its timeout.
 
-**The peak memory of a 10 s run did not fall**: 233 MiB against 234 under attack, at three rounds a second. Caches that count heights do not fill in so few rounds, and retained free memory offsets the rest.
-Page faults still took 5 to 9 ms a round on the shared machine, whose free pages return to the host.
+    pelham-bench run --validators 120 --rate 24000 --duration 24 --random-ids
+
+| commit | page faults, millions | ms a round | of which kernel | page cache after 30 s, GB | median peak memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| c14c855d | 21.1, 20.1 | 69.3, 64.8 | 17.1, 15.7 | 14.0, 13.8 | 469, 463 |
+| 25f15401 | 15.4, 15.6, 15.0 | 64.2, 67.2, 61.4 | 14.3, 15.6, 13.9 | 11.3, 11.4, 11.1 | 489, 489, 475 |
+
+So a quarter of the faults are gone, and the gain in CPU time, about 4%, is within the runs' range. **Peak memory did not fall**, there or [under attack](cheap-batches.md#measurements) (233 MiB against 234).
+Caches that count heights do not fill at three rounds a second, and retained free memory offsets the rest. Page faults still took 2 to 9 ms a round on a shared machine, whose free pages return to the host.
 
 What remains, in MiB for each validator, from `perf record -e page-faults` over 23 rounds of 6,700 transfers under attack:
 
