@@ -100,7 +100,7 @@ members = range(options.members)
 cumulative_weights = list(itertools.accumulate((member + 1) ** -1.2 for member in members))
 times_us = [index * 10**6 // options.rate for index in range(options.rate * options.duration)]
 generate_rows, compute_balance = SCENARIOS[options.scenario]
-outflows, inflows = collections.Counter(), collections.Counter()
+outflows, inflows = collections.Counter[int](), collections.Counter[int]()
 
 options.output_directory.mkdir(parents=True, exist_ok=True)
 with open(options.output_directory / "trace.csv", "w", newline="") as file:
