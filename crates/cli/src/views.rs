@@ -3,7 +3,8 @@
 use std::fmt;
 
 use pelham_client::CertifiedEntry;
-use pelham_payments::{EntryDetails, get_linked_id};
+use pelham_payments::get_linked_id;
+use pelham_scheme::EntryDetails;
 use pelham_types::{
     AccountId, Configuration, Digest, Entry, Header, Height, OPERATOR, Receipt, Role, TransferId,
 };

@@ -4,8 +4,6 @@ use pelham_client::{CertifiedEntry, PayloadResult, TransferContent};
 use pelham_iso20022::{BankReferences, camt053::Booking};
 use pelham_types::{Configuration, Entry};
 
-use crate::find_business_date;
-
 /// Returns the references of `entry`. An unreadable payload adds none.
 pub fn extract_references(entry: &CertifiedEntry, content: &TransferContent) -> BankReferences {
     let payload = match &content.payload {
@@ -34,4 +32,9 @@ pub fn build_booking(
         entry: Entry { outcome: entry.get_outcome(), ..*entry.get_first_entry().get_entry() },
         references: content.map(|content| extract_references(entry, content)).unwrap_or_default(),
     }
+}
+
+/// Returns the business date at ledger time `time_ms`, if the network has a cut-over.
+pub fn find_business_date(configuration: &Configuration, time_ms: u64) -> Option<u32> {
+    (!configuration.cutovers.is_empty()).then(|| configuration.get_business_date(time_ms))
 }

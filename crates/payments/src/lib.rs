@@ -5,7 +5,6 @@
 //! | [`message`] | carries out an ISO 20022 message and builds its pacs.002 |
 //! | [`payment_file`] | checks and settles a CSV file |
 //! | `terms`, [`open_payments`], `reservations` | two phases, the queue, links and funding requests |
-//! | [`controls`], [`directory`] | limits and indirect participants, as users write and read them |
 //! | `resolution` | the final outcome of an id, without paying |
 //! | [`settlement`], `links` | results, as all interfaces report them |
 //! | `ledger`, `submission` | what those ask of the ledger, and the answers under a deadline |
@@ -19,11 +18,7 @@
 mod booking;
 mod configuration_check;
 mod content_queue;
-pub mod controls;
-pub mod directory;
-pub mod documents;
 mod duplicates;
-mod entry_details;
 mod heights;
 mod ledger;
 mod legacy;
@@ -42,10 +37,9 @@ mod submission;
 mod terms;
 mod totals;
 
-pub use booking::{build_booking, extract_references};
+pub use booking::{build_booking, extract_references, find_business_date};
 pub use configuration_check::MAX_CONFIGURATION_AGE;
 pub use duplicates::find_duplicates;
-pub use entry_details::{EntryDetails, find_business_date};
 pub use heights::HeightTracker;
 pub use ledger::{Ledger, Unavailable};
 pub use links::{UNSEARCHABLE_REFERENCES, get_linked_id, lookup_reference};

@@ -7,7 +7,7 @@ use pelham_ceremony::KeyArguments;
 use pelham_client::ReadOptions;
 use pelham_config::save_secret;
 use pelham_crypto::signature::PublicKey;
-use pelham_payments::controls::{AccountView, ControlName, ControlRequest};
+use pelham_scheme::controls::{AccountView, ControlName, ControlRequest};
 use pelham_signer::KeyLocation;
 use pelham_types::{
     Action, Administrators, ClientKeys, OPERATOR, Operation, TransferId, derive_transfer_id,

@@ -4,7 +4,7 @@ use std::{fs::File, path::PathBuf};
 
 use anyhow::Context;
 use pelham_iso20022::parse_date;
-use pelham_payments::directory::{DirectoryView, read_entries};
+use pelham_scheme::directory::{DirectoryView, read_entries};
 use pelham_types::{Cutover, Operation, input::parse_deadline};
 
 use crate::{exit::Exit, proposal::OperatorArguments, session::ClientArguments};

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use pelham_crypto::signature::PublicKey;
-use pelham_payments::controls::describe_control;
+use pelham_scheme::controls::describe_control;
 use pelham_types::{
     AccountId, AccountStatus, Action, Administrators, Configuration, Currency, Cutover,
     DirectoryEntry, Instruction, Kind, MemberIdentity, NewMember, Operation, ValidatorAddresses,

@@ -8,8 +8,8 @@ use axum::{
     http::StatusCode,
 };
 use pelham_client::{ReadOptions, Transfer, TransferResult};
-use pelham_payments::{
-    Ledger,
+use pelham_payments::Ledger;
+use pelham_scheme::{
     controls::{AccountView, ControlRequest},
     directory::DirectoryView,
 };

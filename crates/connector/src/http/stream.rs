@@ -14,7 +14,8 @@ use pelham_client::{
     PaymentStream, ReadError, ReadOptions, StreamOptions, StreamedTransfer, TransferContent,
 };
 use pelham_iso20022::{BankReferences, format_ledger_reference};
-use pelham_payments::{documents::Documents, extract_references, settlement::is_delivered};
+use pelham_payments::{extract_references, settlement::is_delivered};
+use pelham_scheme::documents::Documents;
 use pelham_types::{
     AccountId, Configuration, Entry, Kind, Partition, Role, client_protocol::Cursor,
 };

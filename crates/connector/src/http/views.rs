@@ -2,12 +2,13 @@
 
 use pelham_client::{CertifiedEntry, Client, TransferResult};
 use pelham_iso20022::format_time;
+use pelham_scheme::EntryDetails;
 use pelham_types::{Configuration, Digest, Entry, ProposedAction, Receipt, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use pelham_payments::{
-    EntryDetails, get_linked_id,
+    get_linked_id,
     settlement::{explain_result, get_result_name, has_outcome},
 };
 

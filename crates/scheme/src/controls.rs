@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use pelham_iso20022::{DEFAULT_ANSWER_TIMEOUT_MS, format_date, format_time};
+use pelham_payments::{check_timeout, find_business_date};
 use pelham_types::{
     AccountId, CertifiedAccount, Configuration, Control, Currency, CurrencyCode, Instruction,
     NO_LIMIT, TransferId,
@@ -10,8 +11,6 @@ use pelham_types::{
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-use crate::{check_timeout, find_business_date};
 
 /// What a request sets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ToSchema)]

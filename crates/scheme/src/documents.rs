@@ -6,11 +6,10 @@ use pelham_iso20022::{
     format_ledger_reference,
     pacs002::{Status, StatusReport, TransactionStatus},
 };
+use pelham_payments::{build_booking, settlement::get_status};
 use pelham_types::{AccountId, Configuration, Outcome, Role};
 use serde::Serialize;
 use utoipa::ToSchema;
-
-use crate::{build_booking, settlement::get_status};
 
 /// Each follows from the entry alone, so a stream that is read again repeats it byte for byte.
 #[derive(Default, Serialize, ToSchema)]

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use pelham_iso20022::{format_date, format_ledger_reference, format_time};
+use pelham_payments::find_business_date;
 use pelham_types::{Configuration, Control, Digest, Entry, Kind, ReasonCode, TransferId};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -89,11 +90,6 @@ impl EntryDetails {
     fn set_answer(&mut self, event: &'static str, payment_id: TransferId) {
         (self.event, self.payment_id) = (Some(event), Some(payment_id));
     }
-}
-
-/// Returns the business date at ledger time `time_ms`, if the network has a cut-over.
-pub fn find_business_date(configuration: &Configuration, time_ms: u64) -> Option<u32> {
-    (!configuration.cutovers.is_empty()).then(|| configuration.get_business_date(time_ms))
 }
 
 /// Lists the present fields but `event`, each after a comma.
