@@ -19,6 +19,10 @@ use pelham_types::{
 use rand::seq::IndexedRandom;
 use rustix::time::{ClockId, clock_gettime};
 
+/// As in a validator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BLOCK_COUNT: u64 = 300;
 const START_MS: u64 = 1_000_000;
 const DEADLINE_MS: u64 = START_MS + 3_600_000;
@@ -193,7 +197,7 @@ fn main() {
         ("10,000 x 18, 1 transfer", 10_000, 18, transfer, 1, none),
         ("120 accounts, transfers", 120, 4, transfer, 2000, none),
         ("10,000 x 18, transfers", 10_000, 18, transfer, 2000, none),
-        ("two phases", 120, 4, RESERVATION, 2000, none),
+        ("two phases, none left open", 120, 4, RESERVATION, 2000, none),
         ("two phases, 600,000 reserved", 120, 4, RESERVATION, 2000, (RESERVATION, 600_000)),
         ("1 transfer, 600,000 reserved", 120, 4, transfer, 1, (RESERVATION, 600_000)),
         ("transfers, 600,000 queued", 120, 4, transfer, 2000, (QUEUED, 600_000)),
@@ -210,7 +214,7 @@ fn main() {
             block_payment_count,
             open_payments,
         };
-        if name.contains(&filter) {
+        if name.starts_with(&filter) {
             let chain = build_chain(&scenario);
             (0..3).for_each(|_| run_scenario(scenario.name, &chain));
         }

@@ -83,6 +83,7 @@ impl Position {
 
 impl AccountState {
     /// Returns the position in `currency`.
+    #[inline]
     pub fn get_position(&self, currency: CurrencyCode) -> Position {
         let position = self.positions.iter().find(|position| position.currency == currency);
         position.copied().unwrap_or_else(|| Position::new(currency))
@@ -99,6 +100,7 @@ impl AccountState {
 
     /// Returns the index of the bilateral limit toward `creditor`, or without one that of the outflow
     /// limit. If it is absent, the error is the index that keeps the order.
+    #[inline]
     pub fn find_window_limit(
         &self,
         currency: CurrencyCode,

@@ -7,17 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// A three-letter ISO 4217 code.
 #[derive(
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
+    Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(try_from = "String", into = "String")]
 pub struct CurrencyCode(pub [u8; 3]);
@@ -108,6 +98,22 @@ impl CurrencyCode {
     /// Returns whether the code consists of upper-case letters, so that it survives formatting.
     pub fn is_well_formed(&self) -> bool {
         self.0.iter().all(u8::is_ascii_uppercase)
+    }
+}
+
+/// The alphabetical order, without the call of `memcmp` that an array's takes.
+impl Ord for CurrencyCode {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let to_integer = |&Self([x, y, z]): &Self| u32::from_be_bytes([0, x, y, z]);
+        to_integer(self).cmp(&to_integer(other))
+    }
+}
+
+impl PartialOrd for CurrencyCode {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
     }
 }
 

@@ -98,6 +98,7 @@ impl Entry {
     }
 
     /// Returns the pair by which the entry is looked up. No other entry has it.
+    #[inline]
     pub fn get_key(&self) -> (AccountId, TransferId) {
         let debtor = match self.instruction.kind {
             Kind::Completion { .. } => self.debtor.to_completion_range(),
@@ -108,6 +109,7 @@ impl Entry {
     }
 
     /// Iterates over the changes of booked balances, the debtor's first. The operator has no balance.
+    #[inline]
     pub fn get_postings(&self) -> impl Iterator<Item = Posting> + use<> {
         let Instruction { creditor, currency, amount, .. } = self.instruction;
         let is_settled = self.outcome == Outcome::Settled;

@@ -7,7 +7,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pelham_types::{AccountId, Bundle, CurrencyCode, Instruction, LinkLeg, Outcome};
+use pelham_types::{
+    AccountId, Bundle, CurrencyCode, Instruction, LinkLeg, Outcome, client_protocol::Cursor,
+};
 
 use super::{BlockContext, payment::EarlierDebits};
 use crate::state::{Condition, OpenPayment, QueueId};
@@ -21,9 +23,18 @@ pub const OFFSETTING_STEPS_PER_MS: u64 = 128;
 /// The payments of one queue that a run may still settle.
 struct Prefix {
     id: QueueId,
-    payments: Vec<OpenPayment>,
+    payments: Vec<Candidate>,
     /// The available balance above the floor, if all prefixes settle.
     surplus: i128,
+}
+
+/// What a run needs of a queued payment.
+struct Candidate {
+    first_entry: Cursor,
+    amount: i64,
+    creditor: AccountId,
+    /// The index of the creditor's queue in the same currency, if it has one.
+    creditor_index: Option<u32>,
 }
 
 impl<Index> BlockContext<'_, Index> {
@@ -66,61 +77,80 @@ impl<Index> BlockContext<'_, Index> {
         let pause_ms = step_count / OFFSETTING_STEPS_PER_MS;
         // Without a pause the state stays the same, so that an idle block changes nothing.
         state.last_offsetting = if pause_ms > 0 { (self.time_ms, pause_ms) } else { (0, 0) };
-        let mut prefixes = Vec::from_iter(ids.into_iter().map(|id| self.select_prefix(id, depth)));
+        // For each currency, the indexes of its prefixes by account.
+        let mut queue_indexes = BTreeMap::<CurrencyCode, Vec<Option<u32>>>::new();
+        for (index, &(debtor, currency)) in (0..).zip(&ids) {
+            let indexes = queue_indexes
+                .entry(currency)
+                .or_insert_with(|| vec![None; self.balances.get_member_count()]);
+            indexes[usize::from(debtor)] = Some(index);
+        }
+        let select_prefix = |id: QueueId| self.select_prefix(id, depth, &queue_indexes[&id.1]);
+        let mut prefixes = Vec::from_iter(ids.into_iter().map(select_prefix));
         shorten_prefixes(&mut prefixes);
         let overflowing = self.find_overflowing_currencies(&prefixes);
         for prefix in prefixes.iter().filter(|prefix| !overflowing.contains(&prefix.id.1)) {
             for payment in &prefix.payments {
-                self.end_queued_payment(payment, Outcome::Settled);
+                self.end_queued_payment(payment.first_entry, Outcome::Settled);
             }
         }
     }
 
     /// Returns the first `depth` payments of queue `id`, up to one that has expired or that the
     /// debtor's controls hold back. Ends those that a suspension or a removal forbids.
-    fn select_prefix(&mut self, id: QueueId, depth: u64) -> Prefix {
+    fn select_prefix(&mut self, id: QueueId, depth: u64, queue_indexes: &[Option<u32>]) -> Prefix {
         let account = self.accounts.get_account(id.0);
-        let floor = account.get_position(id.1).balance_floor;
-        let (mut payments, mut forbidden) = (Vec::new(), Vec::new());
-        let (mut total, mut pair_totals) = (0, BTreeMap::<AccountId, i128>::new());
-        for payment @ OpenPayment { terms, .. } in
+        let position = account.get_position(id.1);
+        let mut payments = Vec::with_capacity(depth.min(position.queued_count.into()) as usize);
+        let (mut forbidden, mut total, mut pair_totals) = (Vec::new(), 0, BTreeMap::new());
+        for OpenPayment { first_entry, terms, deadline_ms, .. } in
             self.open_payments.iter_queue(id).take(depth as usize)
         {
-            if payment.deadline_ms < self.time_ms {
+            let LinkLeg { creditor, amount, .. } = terms;
+            if deadline_ms < self.time_ms {
                 break;
             }
             if let Err(outcome) = self.check_statuses(&terms) {
-                forbidden.push((payment, outcome));
+                forbidden.push((first_entry, outcome));
                 continue;
             }
-            let to_creditor = pair_totals.get(&terms.creditor).copied().unwrap_or(0);
-            let earlier = EarlierDebits { total, to_creditor };
-            if self
-                .check_controls(&terms)
-                .and_then(|()| self.check_window_limits(&terms, earlier))
-                .is_err()
-            {
+            if account.is_frozen || amount > position.payment_limit {
                 break;
             }
             if !account.window_limits.is_empty() {
-                pair_totals.insert(terms.creditor, to_creditor + i128::from(terms.amount));
+                let to_creditor: &mut i128 = pair_totals.entry(creditor).or_default();
+                if self
+                    .check_window_limits(&terms, EarlierDebits { total, to_creditor: *to_creditor })
+                    .is_err()
+                {
+                    break;
+                }
+                *to_creditor += i128::from(amount);
             }
-            total += i128::from(terms.amount);
-            payments.push(payment);
+            total += i128::from(amount);
+            payments.push(Candidate {
+                first_entry,
+                amount,
+                creditor,
+                creditor_index: queue_indexes[usize::from(creditor)],
+            });
         }
-        forbidden.iter().for_each(|(payment, outcome)| self.end_queued_payment(payment, *outcome));
-        let surplus = i128::from(self.get_available(id.0, id.1)) - i128::from(floor) - total;
+        for (first_entry, outcome) in forbidden {
+            self.end_queued_payment(first_entry, outcome);
+        }
+        let surplus =
+            i128::from(self.get_available(id.0, id.1)) - i128::from(position.balance_floor) - total;
         Prefix { id, payments, surplus }
     }
 
     /// Returns the currencies in which `prefixes` would overflow a balance. Those wait.
     fn find_overflowing_currencies(&self, prefixes: &[Prefix]) -> BTreeSet<CurrencyCode> {
         let mut net_credits = BTreeMap::<QueueId, i128>::new();
-        for OpenPayment { terms, .. } in prefixes.iter().flat_map(|prefix| &prefix.payments) {
-            *net_credits.entry((terms.debtor, terms.currency)).or_default() -=
-                i128::from(terms.amount);
-            *net_credits.entry((terms.creditor, terms.currency)).or_default() +=
-                i128::from(terms.amount);
+        for Prefix { id, payments, .. } in prefixes {
+            for &Candidate { amount, creditor, .. } in payments {
+                *net_credits.entry(*id).or_default() -= i128::from(amount);
+                *net_credits.entry((creditor, id.1)).or_default() += i128::from(amount);
+            }
         }
         net_credits.retain(|&(account, currency), amount| {
             self.check_credit(account, currency, *amount).is_err()
@@ -128,8 +158,8 @@ impl<Index> BlockContext<'_, Index> {
         net_credits.into_keys().map(|(_, currency)| currency).collect()
     }
 
-    fn end_queued_payment(&mut self, payment: &OpenPayment, outcome: Outcome) {
-        let payment = self.open_payments.take_payment(payment.first_entry);
+    fn end_queued_payment(&mut self, first_entry: Cursor, outcome: Outcome) {
+        let payment = self.open_payments.take_payment(first_entry);
         self.complete_payment(&payment, outcome, None);
     }
 }
@@ -149,15 +179,12 @@ fn compute_depth(mut lengths: Vec<u64>) -> u64 {
 }
 
 /// Drops payments until no debtor with one has a negative surplus. Each is dropped at most once.
-/// `prefixes` are in the order of their ids.
 fn shorten_prefixes(prefixes: &mut [Prefix]) {
-    let ids = Vec::from_iter(prefixes.iter().map(|prefix| prefix.id));
-    let find_creditor = |terms: &LinkLeg| ids.binary_search(&(terms.creditor, terms.currency)).ok();
     for index in 0..prefixes.len() {
         let payments = std::mem::take(&mut prefixes[index].payments);
-        for OpenPayment { terms, .. } in &payments {
-            if let Some(creditor) = find_creditor(terms) {
-                prefixes[creditor].surplus += i128::from(terms.amount);
+        for &Candidate { amount, creditor_index, .. } in &payments {
+            if let Some(creditor_index) = creditor_index {
+                prefixes[creditor_index as usize].surplus += i128::from(amount);
             }
         }
         prefixes[index].payments = payments;
@@ -165,12 +192,13 @@ fn shorten_prefixes(prefixes: &mut [Prefix]) {
     let mut unchecked = Vec::from_iter(0..prefixes.len());
     while let Some(index) = unchecked.pop() {
         while prefixes[index].surplus < 0
-            && let Some(OpenPayment { terms, .. }) = prefixes[index].payments.pop()
+            && let Some(Candidate { amount, creditor_index, .. }) = prefixes[index].payments.pop()
         {
-            prefixes[index].surplus += i128::from(terms.amount);
-            if let Some(creditor) = find_creditor(&terms) {
-                prefixes[creditor].surplus -= i128::from(terms.amount);
-                unchecked.push(creditor);
+            prefixes[index].surplus += i128::from(amount);
+            if let Some(creditor_index) = creditor_index.map(|index| index as usize) {
+                let surplus = &mut prefixes[creditor_index].surplus;
+                unchecked.extend((0..amount.into()).contains(surplus).then_some(creditor_index));
+                *surplus -= i128::from(amount);
             }
         }
     }

@@ -176,6 +176,7 @@ impl Configuration {
     }
 
     /// Returns the account `id`, which may be removed.
+    #[inline]
     pub fn get_account(&self, id: AccountId) -> Option<&Account> {
         self.members.get(usize::from(id))
     }
@@ -186,6 +187,7 @@ impl Configuration {
     }
 
     /// Returns the rejection that the accounts' statuses give a payment.
+    #[inline]
     pub fn find_restriction(&self, debtor: AccountId, creditor: AccountId) -> Option<Outcome> {
         use AccountStatus::{CreditsSuspended, DebitsSuspended, Removed, Suspended};
         let get_status = |id| self.get_account(id).map(|account| account.status);
