@@ -67,6 +67,7 @@ impl From<u16> for AccountId {
 }
 
 impl From<AccountId> for usize {
+    #[inline]
     fn from(account: AccountId) -> Self {
         account.0.into()
     }

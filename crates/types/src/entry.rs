@@ -113,13 +113,10 @@ impl Entry {
     pub fn get_postings(&self) -> impl Iterator<Item = Posting> + use<> {
         let Instruction { creditor, currency, amount, .. } = self.instruction;
         let is_settled = self.outcome == Outcome::Settled;
-        let debit = (is_settled && self.debtor != OPERATOR).then(|| Posting {
-            account: self.debtor,
-            currency,
-            amount: amount.saturating_neg(),
-        });
-        let credit = Posting { account: creditor, currency, amount };
-        debit.into_iter().chain((is_settled && creditor != OPERATOR).then_some(credit))
+        let debit = Posting { account: self.debtor, currency, amount: amount.saturating_neg() };
+        [debit, Posting { account: creditor, currency, amount }]
+            .into_iter()
+            .filter(move |posting| is_settled && posting.account != OPERATOR)
     }
 
     /// Returns the outcome's name in reports, which is the same for every release: `delivered` for a
@@ -142,32 +139,45 @@ impl Entry {
     /// After the fields of a legacy entry comes the Borsh encoding of the kind, the fingerprint, the
     /// reference hashes and the nonce or 0, or its hash if that does not fit. Zeros pad the leaf.
     pub fn append_leaf(&self, buffer: &mut Vec<u8>) {
+        let mut leaf = [0; Self::LEAF_BYTES];
+        let length = self.write_leaf(&mut leaf);
+        buffer.extend_from_slice(&leaf[..length]);
+    }
+
+    /// Writes the leaf over zeros, and returns its length.
+    #[inline]
+    fn write_leaf(&self, leaf: &mut [u8; Self::LEAF_BYTES]) -> usize {
         let Instruction { payload_hash, kind, fingerprint, reference_hashes, nonce, .. } =
             &self.instruction;
-        let end = buffer.len() + Self::LEAF_BYTES;
-        buffer.extend(self.instruction.encode_context(self.debtor));
-        crate::wire::append_value(buffer, &(payload_hash, self.outcome));
-        // Only JSON can give a legacy instruction further fields. Its leaf is in no block.
-        if self.instruction.get_flags() == 0 {
-            return;
+        let (start, mut rest) = leaf.split_at_mut(Self::LEGACY_LEAF_BYTES);
+        start[..35].copy_from_slice(&self.instruction.encode_context(self.debtor));
+        start[35..67].copy_from_slice(&payload_hash.0);
+        start[67] = self.outcome as u8;
+        if self.has_legacy_leaf() {
+            return Self::LEGACY_LEAF_BYTES;
         }
-        let fields_start = buffer.len();
         let fields = (kind, fingerprint, reference_hashes, nonce.map_or(0, u64::from));
-        crate::wire::append_value(buffer, &fields);
-        if buffer.len() > end {
-            let digest = hash_bytes(&buffer[fields_start..]);
-            buffer.truncate(fields_start);
-            crate::wire::append_value(buffer, &(HASHED_FIELDS_CODE, digest));
+        if BorshSerialize::serialize(&fields, &mut rest).is_err() {
+            let rest = &mut leaf[Self::LEGACY_LEAF_BYTES..];
+            rest.fill(0);
+            rest[0] = HASHED_FIELDS_CODE;
+            rest[1..33].copy_from_slice(&hash_bytes(&crate::wire::to_bytes(&fields)).0);
         }
-        buffer.resize(end, 0);
+        Self::LEAF_BYTES
+    }
+
+    /// Only JSON can give a legacy instruction further fields. Its leaf is in no block.
+    #[inline]
+    fn has_legacy_leaf(&self) -> bool {
+        self.instruction.kind.is_legacy() && self.instruction.get_flags() == 0
     }
 
     /// Returns the hash of each entry's Merkle leaf, using SIMD.
     pub fn hash_leaves(entries: &[Self]) -> Vec<Digest> {
         let mut digests = Vec::with_capacity(entries.len());
         let mut leaves = Vec::with_capacity(entries.len().min(CHUNK_LEAF_COUNT) * Self::LEAF_BYTES);
-        let is_short = |entry: &Self| entry.instruction.get_flags() == 0;
-        let runs = entries.chunk_by(|first, second| is_short(first) == is_short(second));
+        let runs =
+            entries.chunk_by(|first, second| first.has_legacy_leaf() == second.has_legacy_leaf());
         for chunk in runs.flat_map(|run| run.chunks(CHUNK_LEAF_COUNT)) {
             leaves.clear();
             chunk.iter().for_each(|entry| entry.append_leaf(&mut leaves));

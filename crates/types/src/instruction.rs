@@ -203,15 +203,24 @@ impl Instruction {
     }
 
     /// Returns the associated data of the envelope: `debtor` and the fields before `payload_hash`.
+    #[inline]
     pub fn encode_context(&self, debtor: AccountId) -> Context {
-        let Self { id, creditor, currency, amount, payload_length, .. } = self;
         let mut context = [0; size_of::<Context>()];
-        borsh::to_writer(
-            &mut context[..],
-            &(debtor, id, creditor, currency, amount, payload_length),
-        )
-        .expect("a context has a fixed length");
+        context[..2].copy_from_slice(&debtor.0.to_le_bytes());
+        context[2..].copy_from_slice(&self.encode_first_fields(self.payload_length));
         context
+    }
+
+    /// Returns the Borsh encoding of the first five fields, with `length` as the last.
+    #[inline]
+    fn encode_first_fields(&self, length: u32) -> [u8; 33] {
+        let mut bytes = [0; 33];
+        bytes[..16].copy_from_slice(self.id.as_bytes());
+        bytes[16..18].copy_from_slice(&self.creditor.0.to_le_bytes());
+        bytes[18..21].copy_from_slice(&self.currency.0);
+        bytes[21..29].copy_from_slice(&self.amount.to_le_bytes());
+        bytes[29..].copy_from_slice(&length.to_le_bytes());
+        bytes
     }
 }
 
@@ -225,6 +234,7 @@ impl Instruction {
     const MAX_ENCODED_LENGTH: u32 = (1 << 24) - 1;
 
     /// Returns the flags that name the encoded fields. They are 0 for [`Kind::Legacy`].
+    #[inline]
     pub fn get_flags(&self) -> u8 {
         let has_kind = !self.kind.is_legacy();
         let flags = [
@@ -299,8 +309,7 @@ impl BorshSerialize for Instruction {
         let flags = self.get_flags();
         let flagged_length =
             self.payload_length.min(Self::MAX_ENCODED_LENGTH) | u32::from(flags) << 24;
-        let fields = (self.id, self.creditor, self.currency, self.amount, flagged_length);
-        BorshSerialize::serialize(&fields, writer)?;
+        writer.write_all(&self.encode_first_fields(flagged_length))?;
         self.write_flagged_fields(flags, writer)
     }
 }

@@ -124,8 +124,9 @@ impl Kind {
     pub const MAX_ENCODED_BYTES: usize = 47;
 
     /// Returns whether this is [`Kind::Legacy`].
+    #[inline]
     pub fn is_legacy(&self) -> bool {
-        *self == Self::Legacy
+        matches!(self, Self::Legacy)
     }
 
     /// Returns whether this kind orders money to be moved.
@@ -142,6 +143,7 @@ impl Kind {
     }
 
     /// Returns whether only the ledger writes this kind.
+    #[inline]
     pub fn is_derived(&self) -> bool {
         matches!(
             self,
@@ -153,6 +155,7 @@ impl Kind {
     }
 
     /// Returns the id of the payment to which this key or slot belongs.
+    #[inline]
     pub fn get_keyed_payment_id(&self) -> Option<TransferId> {
         match *self {
             Self::Key { payment_id } | Self::Slot { payment_id } => Some(payment_id),
@@ -161,6 +164,7 @@ impl Kind {
     }
 
     /// Returns whether this is a key or a slot.
+    #[inline]
     pub fn is_key(&self) -> bool {
         self.get_keyed_payment_id().is_some()
     }

@@ -45,6 +45,7 @@ pub struct LinkLeg {
 
 impl LinkLeg {
     /// Returns the terms of `debtor`'s `instruction`.
+    #[inline]
     pub fn from_instruction(debtor: AccountId, instruction: &Instruction) -> Self {
         let &Instruction { id, creditor, currency, amount, .. } = instruction;
         Self { debtor, id, creditor, currency, amount }

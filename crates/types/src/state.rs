@@ -148,6 +148,7 @@ impl BorshDeserialize for LedgerState {
 
 impl AccountActivity {
     /// Returns the index of `account` in [`LedgerState::activity`]. The operator's is 0.
+    #[inline]
     pub fn get_index(account: AccountId) -> usize {
         account.0.wrapping_add(1).into()
     }

@@ -180,27 +180,29 @@ impl AccountGroups {
     /// Builds the bitmaps of those of `account_count` accounts and the operator that have an entry.
     /// Also returns the [`AccountActivity::get_index`] of each, in ascending order.
     pub fn new(entries: &[Entry], account_count: usize) -> (Self, Vec<u16>) {
-        let list_indexes = |entry: &Entry| {
-            [entry.debtor, entry.instruction.creditor].map(AccountActivity::get_index)
-        };
-        let mut rows = vec![None; if entries.is_empty() { 0 } else { account_count + 1 }];
-        for index in entries.iter().flat_map(list_indexes) {
-            rows.get_mut(index).into_iter().for_each(|row| *row = Some(0));
-        }
-        let mut indexes = Vec::new();
-        for (index, row) in (0..).zip(&mut rows).filter(|(_, row)| row.is_some()) {
-            *row = Some(indexes.len() as u16);
-            indexes.push(index);
-        }
         let bitmap_bytes = entries.len().div_ceil(8 * GROUP_ENTRIES as usize);
-        let mut bitmaps = vec![0; indexes.len() * bitmap_bytes];
-        for (position, entry) in entries.iter().enumerate() {
-            let group = position / GROUP_ENTRIES as usize;
-            for row in list_indexes(entry).into_iter().filter_map(|index| *rows.get(index)?) {
-                bitmaps[usize::from(row) * bitmap_bytes + group / 8] |= 1 << (group % 8);
+        let mut bitmaps = vec![0; (account_count + 1) * bitmap_bytes];
+        for (group, entries) in entries.chunks(GROUP_ENTRIES as usize).enumerate() {
+            let mut add_account = |account| {
+                if let Some(byte) =
+                    bitmaps.get_mut(AccountActivity::get_index(account) * bitmap_bytes + group / 8)
+                {
+                    *byte |= 1 << (group % 8);
+                }
+            };
+            for entry in entries {
+                add_account(entry.debtor);
+                add_account(entry.instruction.creditor);
             }
         }
-        (Self(bitmaps), indexes)
+        let (mut used_bitmaps, mut indexes) = (Vec::new(), Vec::new());
+        for (index, bitmap) in (0..).zip(bitmaps.chunks(bitmap_bytes.max(1))) {
+            if bitmap.iter().any(|byte| *byte != 0) {
+                used_bitmaps.extend_from_slice(bitmap);
+                indexes.push(index);
+            }
+        }
+        (Self(used_bitmaps), indexes)
     }
 
     /// Returns whether the block has no entries, or no table.

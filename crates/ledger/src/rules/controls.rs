@@ -87,6 +87,9 @@ impl<Index> BlockContext<'_, Index> {
     #[inline]
     pub(super) fn check_window_limits(&self, terms: &LinkLeg, earlier: EarlierDebits) -> Check {
         let account = self.accounts.get_account(terms.debtor);
+        if account.window_limits.is_empty() {
+            return Ok(());
+        }
         for creditor in [None, Some(terms.creditor)] {
             let Ok(index) = account.find_window_limit(terms.currency, creditor) else { continue };
             let (reserved, earlier) = match creditor {

@@ -37,16 +37,16 @@ impl StateAccumulator {
         self.batch_count += batch_count as u64;
         let table = &mut self.activity.0;
         table.extend_to(account_count + 1, &AccountActivity::default());
-        let mut count_entry = |account| {
+        let mut count_entries = |account, count: usize| {
             if let Some([activity]) = table.get_row_mut(AccountActivity::get_index(account)) {
-                activity.entry_count += 1;
+                activity.entry_count += count as u64;
                 activity.last_height = height;
             }
         };
-        for Entry { debtor, instruction, .. } in entries {
-            count_entry(*debtor);
-            if instruction.creditor != *debtor {
-                count_entry(instruction.creditor);
+        for run in entries.chunk_by(|first, second| first.debtor == second.debtor) {
+            count_entries(run[0].debtor, run.len());
+            for entry in run.iter().filter(|entry| entry.instruction.creditor != entry.debtor) {
+                count_entries(entry.instruction.creditor, 1);
             }
         }
         table.commit_rows();

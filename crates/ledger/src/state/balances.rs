@@ -44,6 +44,7 @@ impl Balances {
     }
 
     /// Returns `member`'s balances, which are none if it does not exist.
+    #[inline]
     pub fn get_member(&self, member: AccountId) -> &[i64] {
         self.amounts.get_row(member.into()).unwrap_or_default()
     }
@@ -82,6 +83,7 @@ impl Balances {
     }
 
     /// Returns whether the ledger settles `currency`.
+    #[inline]
     pub(crate) fn has_currency(&self, currency: CurrencyCode) -> bool {
         self.find_column(currency).is_some()
     }

@@ -206,10 +206,15 @@ impl<T: Clone + BorshSerialize> Slot<T> {
     #[inline]
     fn get_chunk_mut(&mut self) -> &mut Chunk<T> {
         if let Self::Committed { chunk, .. } = self {
-            *self = Self::Dirty(Box::new(Chunk::clone(chunk)));
+            *self = Self::copy_chunk(chunk);
         }
         let Self::Dirty(chunk) = self else { unreachable!("the chunk has just been copied") };
         chunk
+    }
+
+    #[cold]
+    fn copy_chunk(chunk: &Chunk<T>) -> Self {
+        Self::Dirty(Box::new(chunk.clone()))
     }
 
     fn get_top_node(&self) -> Digest {
