@@ -247,7 +247,7 @@ impl Gateway {
             let block = self.state.require_certified(self.store.get_block(group[0].height))?;
             for Cursor { height, position } in group {
                 (block.entries.get(*position as usize))
-                    .filter(|entry| configuration.may_read_payload(member, entry))
+                    .filter(|entry| !entry.is_derived() && configuration.may_read_payload(member, entry))
                     .ok_or_else(|| {
                         Refusal::Invalid(format!(
                             "member {member} has no transfer at height {height}, position {position}"

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use pelham_ledger::{MAX_BLOCK_EXPIRIES, MAX_OFFSETTING_STEPS, OFFSETTING_STEPS_PER_MS};
 use pelham_types::{
-    AccountId, Bundle, Control, Entry, Instruction, Kind, OPERATOR, Outcome, TransferId,
-    client_protocol::Cursor,
+    AccountId, AccountStatus, Authority, Bundle, Control, Entry, Instruction, Kind, OPERATOR,
+    Operation, Outcome, TransferId, client_protocol::Cursor,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{EUR, Fixture, MEMBER_COUNT, build_bundle};
+use crate::{EUR, Fixture, MEMBER_COUNT, NETWORK, build_bundle};
 
 const START_MS: u64 = 1_000_000;
 const QUEUED: Kind = Kind::QueuedTransfer { deadline_ms: START_MS + 86_400_000, is_urgent: false };
@@ -165,6 +165,32 @@ fn silent_creditor_and_full_debtors_block_no_other_payment() {
         (0..block_count).map(|_| count_outcome(&banks.execute_block(0), Outcome::Expired)).sum();
     assert_eq!(MAX_BLOCK_EXPIRIES + later_count, open_count);
     assert!(banks.fixture.ledger.has_consistent_reservations());
+}
+
+#[test]
+fn removal_waits_for_a_members_own_payments_and_ends_those_to_it() {
+    let mut banks = Banks::new();
+    banks.add_payment(Kind::Transfer, OPERATOR.0, 0, 10);
+    banks.add_payment(RESERVED, 0, 2, 10);
+    banks.add_payment(QUEUED, 1, 2, 10);
+    banks.execute_block(0);
+    for member in [1, 2].map(AccountId) {
+        let operation = Operation::SetStatus { member, status: AccountStatus::Removed };
+        banks.add_instruction(OPERATOR.0, operation.to_instruction(TransferId::nil()));
+        let authority = Authority {
+            key: NETWORK.genesis.operator_key,
+            approvals: Vec::new(),
+            operation: Some(operation),
+        };
+        banks.bundles.last_mut().unwrap().authority = Some(authority.into());
+    }
+    let outcomes = Vec::from_iter(
+        [0, 10_001].into_iter().flat_map(|ms| banks.execute_block(ms)).map(|x| x.outcome),
+    );
+    assert_eq!(
+        outcomes,
+        [Outcome::InvalidOperation, Outcome::Applied, Outcome::CreditorRemoved, Outcome::Expired]
+    );
 }
 
 #[test]

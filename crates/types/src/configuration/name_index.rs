@@ -5,7 +5,7 @@ use std::{collections::HashMap, fmt, sync::OnceLock};
 use super::{Account, Configuration};
 use crate::AccountId;
 
-/// The [`NameIndex`] of a [`Configuration`], from its first use on. It is no part of the value: a
+/// The index of names of a [`Configuration`], from its first use on. It is no part of the value: a
 /// clone starts without it. Whoever changes a name after a search must replace it by the default.
 #[derive(Default)]
 pub struct NameIndexCache(OnceLock<NameIndex>);

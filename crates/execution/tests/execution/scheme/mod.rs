@@ -11,7 +11,8 @@ use pelham_execution::{
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_types::{
-    AccountId, CurrencyCode, Entry, Kind, OPERATOR, Outcome, Role,
+    AccountId, CertifiedAccount, CurrencyCode, Entry, Instruction, Kind, OPERATOR, Outcome, Role,
+    TransferId,
     client_protocol::{AccountPage, Cursor},
 };
 
@@ -19,7 +20,7 @@ use self::{
     model::{Model, RULES, Rule},
     workload::Workload,
 };
-use crate::OWN_INDEX;
+use crate::{OWN_INDEX, execute_chain};
 
 const MEMBER_COUNT: u16 = 140;
 const CURRENCIES: [CurrencyCode; 2] = [CurrencyCode(*b"EUR"), CurrencyCode(*b"USD")];
@@ -127,7 +128,7 @@ fn comparison_fails_without_any_one_rule() {
 }
 
 /// Reads every block, balance and receipt of `chain`, and the entries of some accounts.
-fn check_reads(store: &Store, chain: &TestChain) {
+fn check_reads(store: &Store, chain: &TestChain, restored_count: usize) {
     for (height, block) in (1..=chain.get_height()).map(|height| (height, chain.get_block(height)))
     {
         assert_eq!(store.get_block(height).unwrap().unwrap().entries, block.entries);
@@ -138,10 +139,19 @@ fn check_reads(store: &Store, chain: &TestChain) {
             assert_eq!(store.find_transfer(debtor, id).unwrap(), Some(Cursor { height, position }));
         }
     }
+    // A restored height has no entry table, and is read whole.
+    let mut whole_heights = BTreeSet::new();
     for account in [AccountId(0), AccountId(5), AccountId(50), OPERATOR] {
         let (mut height, mut entries) = (2, Vec::new());
         while height <= chain.get_height() {
-            let page = store.read_account_page(account, height, || true).unwrap().unwrap();
+            let Some(page) = store.read_account_page(account, height, || true).unwrap() else {
+                whole_heights.insert(height);
+                entries.extend(
+                    chain.get_block(height).entries.iter().filter(|x| x.has_party(account)),
+                );
+                height += 1;
+                continue;
+            };
             let AccountPage { start, blocks, end } = page;
             let [first_count, last_count] = [start.as_ref().unwrap(), &end].map(|state| {
                 state.state.verify(&state.proof.header).unwrap();
@@ -158,6 +168,7 @@ fn check_reads(store: &Store, chain: &TestChain) {
         let expected = (2..=chain.get_height()).flat_map(|height| &chain.get_block(height).entries);
         assert!(entries.iter().eq(expected.filter(|entry| entry.has_party(account))), "{account}");
     }
+    assert!(whole_heights.len() <= restored_count, "{whole_heights:?}");
     assert!(store.damage.list_unrestored_files().is_empty());
 }
 
@@ -198,7 +209,70 @@ fn store_agrees_with_the_model_across_power_losses_and_a_snapshot() {
     }
     validator.write_checkpoint().unwrap();
     drop(validator);
-    check_reads(&open_validator(&disk).store, &chain);
+    check_reads(&open_validator(&disk).store, &chain, 0);
+
+    // A pass replaces a damaged height, and the heights that refer to it stay readable.
+    assert!(disk.corrupt_byte("store.history.records", 100_000));
+    let mut validator = open_validator(&disk);
+    assert!((1..=chain.get_height()).any(|height| {
+        validator.store.get_block(height).is_err()
+            || !validator.store.damage.list_unrestored_files().is_empty()
+    }));
+    validator.write_checkpoint().unwrap();
+    assert_eq!(validator.restore_history(&chain).unwrap(), 1);
+    drop(validator);
+    check_reads(&open_validator(&disk).store, &chain, 1);
     let report = audit_directory(disk, chain.network.clone(), OWN_INDEX).unwrap();
     assert_eq!(report.certified_height, chain.get_height());
+}
+
+#[test]
+fn altered_account_or_activity_does_not_verify() {
+    let chain = Workload::generate(2, 40).chain;
+    let store = execute_chain(&chain, true).1.store;
+    let account = store.get_account(AccountId(1)).unwrap().unwrap();
+    let alterations: [fn(&mut CertifiedAccount); 5] = [
+        |certified| certified.account.0 += 1,
+        |certified| certified.balances[0] += 1,
+        |certified| certified.state.is_frozen ^= true,
+        |certified| certified.state.positions[0].reserved += 1,
+        |certified| certified.state_proof.state.rules = None,
+    ];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        let mut altered = account.clone();
+        alter(&mut altered);
+        assert!(altered.verify_commitment().is_err(), "alteration {index}");
+    }
+    assert_eq!(store.get_account(AccountId(MEMBER_COUNT)).unwrap(), None);
+    let mut state = store.read_account_page(AccountId(1), 2, || false).unwrap().unwrap().end;
+    assert!(state.count_entries(AccountId(2)).is_err());
+    state.activity = None;
+    assert!(state.count_entries(AccountId(1)).is_err());
+    assert_eq!(state.count_entries(AccountId(MEMBER_COUNT)), Ok(None));
+}
+
+#[test]
+fn checkpoint_waits_for_as_much_work_as_it_has_open_payments() {
+    let mut chain = TestChain::new(6, 1);
+    let build_payment = |id| Instruction {
+        kind: Kind::QueuedTransfer { deadline_ms: 1, is_urgent: false },
+        ..Instruction::new(TransferId::from_u128(id), AccountId(1), CURRENCIES[0], 1, &[])
+    };
+    let payments = Vec::from_iter((0..26_624).map(build_payment));
+    let bundles =
+        payments.chunks(256).map(|x| chain.sign_bundle(AccountId(0), x.into(), Vec::new()));
+    chain.add_block(vec![bundles.collect()]);
+    let (disk, config) = (
+        MemoryFileSystem::new(1),
+        StoreConfig { checkpoint_block_count: 10, ..StoreConfig::default() },
+    );
+    (0..450).for_each(|_| chain.add_block(Vec::new()));
+    let mut validator =
+        TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, config).unwrap();
+    let execute_height = |height| {
+        validator.execute_heights(&chain, height..=height, true).unwrap();
+        pelham_execution::read_checkpoint_height(&*disk, &chain.network, OWN_INDEX).unwrap()
+    };
+    let heights = Vec::from_iter(BTreeSet::from_iter((1..=450).filter_map(execute_height)));
+    assert_eq!(heights, [heights[0], heights[0] + 200, heights[0] + 400]);
 }
