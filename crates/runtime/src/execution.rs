@@ -6,6 +6,7 @@ use std::{
     thread::JoinHandle,
 };
 
+use parking_lot::Mutex;
 use pelham_execution::{ExecutionTask, Executor, IdLookupJob, Store, StoreJob};
 use pelham_validator::Input;
 
@@ -62,12 +63,11 @@ impl Execution {
 
 /// Starts threads that end when `store` is dropped.
 fn start_lookup_threads(store: &Store, inbox: &Arc<Inbox>) -> Result<(), RuntimeError> {
-    // A receiver behind a mutex would wake a second thread for each job.
-    let (jobs, receiver) = crossbeam_channel::bounded(MAX_QUEUED_LOOKUPS);
+    let (jobs, receiver) = mpsc::sync_channel(MAX_QUEUED_LOOKUPS);
     store.pending.set_id_lookup_listener(Box::new(move |job| _ = jobs.try_send(job)));
-    for receiver in iter::repeat_n(receiver, LOOKUP_THREAD_COUNT) {
+    for receiver in iter::repeat_n(Arc::new(Mutex::new(receiver)), LOOKUP_THREAD_COUNT) {
         spawn_thread("id-lookup", inbox, move || {
-            receiver.iter().for_each(IdLookupJob::run);
+            iter::from_fn(|| receiver.lock().recv().ok()).for_each(IdLookupJob::run);
             Ok(())
         })?;
     }
