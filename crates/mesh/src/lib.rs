@@ -21,6 +21,7 @@
 mod endpoint;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod id_window;
 mod link;
 mod messages;
 mod packet;

@@ -63,7 +63,7 @@ impl Content {
 }
 
 /// The latest transmission of a message on one link.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub(crate) struct Transmission {
     pub sent_us: u64,
     /// The number of its last packet.

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 
 use crate::{
     MAX_MESSAGE_BYTES,
+    id_window::IdWindow,
     packet::{Ack, Fragment, Header, MAX_ACK_RANGES, NumberSet},
     partial_message::PartialMessage,
-    range_set::RangeSet,
 };
 
 /// Bounds the memory for one peer's incomplete messages. An honest peer has less in flight.
 const MAX_PARTIAL_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 const MAX_PARTIAL_MESSAGES: usize = 256;
-/// Older messages are delivered again if they are repeated.
-const MAX_DELIVERED_RANGES: usize = 128;
 /// Acknowledgements omit the ranges that end this far below the highest packet number.
 const ACK_WINDOW_PACKETS: u64 = 256;
 
@@ -32,7 +30,8 @@ pub(crate) enum Arrival {
 pub(crate) struct Receiver {
     pub incarnation: u128,
     numbers: NumberSet,
-    delivered_ids: RangeSet<8>,
+    /// Older messages are delivered again if they are repeated.
+    delivered_ids: IdWindow,
     partials: BTreeMap<u64, PartialMessage>,
     partial_bytes: usize,
 }
@@ -59,7 +58,6 @@ impl Receiver {
         if number < previous_end {
             return Some(Arrival::Late);
         }
-        self.delivered_ids.trim_ranges(header.first_message_id, MAX_DELIVERED_RANGES);
         while self.partials.first_key_value().is_some_and(|(id, _)| *id < header.first_message_id) {
             self.remove_oldest_partial();
         }
@@ -69,7 +67,7 @@ impl Receiver {
     /// Records `data` at `fragment`, and passes on its message if that is now complete and new.
     pub fn add_fragment(&mut self, fragment: &Fragment, data: &[u8], deliver: impl FnOnce(&[u8])) {
         let id = fragment.message_id;
-        if self.delivered_ids.covers(id..id + 1) {
+        if self.delivered_ids.contains(id) {
             return;
         }
         if data.len() as u64 == fragment.message_bytes {
@@ -80,8 +78,7 @@ impl Receiver {
             return;
         }
         self.remove_partial(id);
-        self.delivered_ids.insert(id..id + 1);
-        self.delivered_ids.trim_ranges(0, MAX_DELIVERED_RANGES);
+        self.delivered_ids.insert(id);
     }
 
     fn add_to_partial(&mut self, fragment: &Fragment, data: &[u8]) -> Option<Vec<u8>> {
