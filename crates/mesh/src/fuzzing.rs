@@ -17,7 +17,7 @@ impl PacketSink for Wire {
         PACKET_BYTES
     }
 
-    fn send_packet(&mut self, peer_index: usize, id: PacketId, plaintext: &mut [u8]) {
+    fn send_packet(&mut self, peer_index: usize, id: PacketId, plaintext: &mut Vec<u8>) {
         assert!(plaintext.len() <= PACKET_BYTES, "a packet has {} bytes", plaintext.len());
         self.0.push((peer_index, id, plaintext.to_vec()));
     }

@@ -1,7 +1,11 @@
 //! Seals packets, and sends each peer's in as few system calls as possible.
 
+use std::io::IoSlice;
+
+use smallvec::SmallVec;
+
 use super::{
-    cipher::OVERHEAD_BYTES,
+    cipher::{ENVELOPE_BYTES, OVERHEAD_BYTES},
     peer::Peer,
     udp::{MAX_BATCH_BYTES, UdpPort},
 };
@@ -20,7 +24,9 @@ pub(super) struct Sockets {
     pub peers: Vec<Option<Peer>>,
     pub now_us: u64,
     packet_filter: Option<PacketFilter>,
-    batch: Vec<u8>,
+    /// Each datagram's envelope and body. A body is sealed in the buffer in which the link built it.
+    batch: Vec<([u8; ENVELOPE_BYTES], Vec<u8>)>,
+    spare_buffers: Vec<Vec<u8>>,
     batch_peer_index: usize,
     /// The size of each datagram of the batch. Only the last may be shorter.
     datagram_bytes: usize,
@@ -32,13 +38,13 @@ impl Sockets {
         peers: Vec<Option<Peer>>,
         packet_filter: Option<PacketFilter>,
     ) -> Self {
-        let batch = Vec::with_capacity(MAX_BATCH_BYTES);
         Self {
             port,
             peers,
             now_us: 0,
             packet_filter,
-            batch,
+            batch: Vec::new(),
+            spare_buffers: Vec::new(),
             batch_peer_index: 0,
             datagram_bytes: 1,
         }
@@ -51,18 +57,21 @@ impl Sockets {
     pub fn send_batch(&mut self) {
         let route = self.peers[self.batch_peer_index].as_mut().and_then(|peer| peer.route.as_mut());
         if let Some(route) = route.filter(|_| !self.batch.is_empty()) {
-            route.send_batch(&self.port, self.now_us, &self.batch, self.datagram_bytes);
+            let parts = self.batch.iter().flat_map(|(envelope, body)| [&envelope[..], body]);
+            let slices: SmallVec<[_; 2 * MAX_BATCH_DATAGRAMS]> = parts.map(IoSlice::new).collect();
+            route.send_batch(&self.port, self.now_us, &slices, self.datagram_bytes);
         }
-        self.batch.clear();
+        self.spare_buffers.extend(self.batch.drain(..).map(|(_, body)| body));
     }
 
     fn can_extend_batch(&self, peer_index: usize, packet_bytes: usize) -> bool {
+        let is_full_size =
+            |(_, body): &(_, Vec<u8>)| ENVELOPE_BYTES + body.len() == self.datagram_bytes;
         peer_index == self.batch_peer_index
-            && !self.batch.is_empty()
+            && self.batch.last().is_some_and(is_full_size)
             && packet_bytes <= self.datagram_bytes
-            && self.batch.len().is_multiple_of(self.datagram_bytes)
-            && self.batch.len() + packet_bytes
-                <= MAX_BATCH_BYTES.min(MAX_BATCH_DATAGRAMS * self.datagram_bytes)
+            && self.batch.len() < MAX_BATCH_DATAGRAMS
+            && self.batch.len() * self.datagram_bytes + packet_bytes <= MAX_BATCH_BYTES
     }
 }
 
@@ -79,7 +88,7 @@ impl PacketSink for Sockets {
         }
     }
 
-    fn send_packet(&mut self, peer_index: usize, id: PacketId, plaintext: &mut [u8]) {
+    fn send_packet(&mut self, peer_index: usize, id: PacketId, plaintext: &mut Vec<u8>) {
         let packet_bytes = plaintext.len() + OVERHEAD_BYTES;
         if !self.can_extend_batch(peer_index, packet_bytes) {
             self.send_batch();
@@ -89,7 +98,9 @@ impl PacketSink for Sockets {
             filter(self.now_us, plaintext);
         }
         if let Some(peer) = &mut self.peers[peer_index] {
-            peer.cipher.seal_packet(id, plaintext, &mut self.batch);
+            let mut body =
+                std::mem::replace(plaintext, self.spare_buffers.pop().unwrap_or_default());
+            self.batch.push((peer.cipher.seal_packet(id, &mut body), body));
         }
     }
 }

@@ -191,13 +191,13 @@ impl UdpRoute {
         self.max_datagram_bytes
     }
 
-    /// Sends `batch` as datagrams of `datagram_bytes`, of which the last may be shorter. A failed
-    /// send is a lost packet, which the link repeats.
+    /// Sends each pair of slices in `batch` as a datagram of `datagram_bytes`. The last may be shorter.
+    /// A failed send is a lost packet, which the link repeats.
     pub(super) fn send_batch(
         &mut self,
         port: &UdpPort,
         now_us: u64,
-        batch: &[u8],
+        batch: &[IoSlice],
         datagram_bytes: usize,
     ) {
         let mut result = self.send_segments(port, batch, datagram_bytes);
@@ -212,7 +212,7 @@ impl UdpRoute {
         }
         // The route's MTU has shrunk, or its device can't segment.
         if let Err(Errno::EMSGSIZE | Errno::EINVAL | Errno::EIO) = result {
-            for datagram in batch.chunks(datagram_bytes) {
+            for datagram in batch.chunks(2) {
                 let _ = self.send_segments(port, datagram, datagram_bytes);
             }
         }
@@ -225,20 +225,13 @@ impl UdpRoute {
     fn send_segments(
         &self,
         port: &UdpPort,
-        batch: &[u8],
+        batch: &[IoSlice],
         datagram_bytes: usize,
     ) -> nix::Result<usize> {
         let descriptor = self.select_socket(port).as_raw_fd();
         let segment_bytes = datagram_bytes as u16;
-        let control = (batch.len() > datagram_bytes)
-            .then_some(ControlMessage::UdpGsoSegments(&segment_bytes));
+        let control = (batch.len() > 2).then_some(ControlMessage::UdpGsoSegments(&segment_bytes));
         let destination = SockaddrStorage::from(self.destination);
-        sendmsg(
-            descriptor,
-            &[IoSlice::new(batch)],
-            control.as_slice(),
-            MsgFlags::empty(),
-            Some(&destination),
-        )
+        sendmsg(descriptor, batch, control.as_slice(), MsgFlags::empty(), Some(&destination))
     }
 }

@@ -31,7 +31,7 @@ impl PacketSink for Outgoing {
         self.packet_bytes
     }
 
-    fn send_packet(&mut self, recipient: usize, id: PacketId, plaintext: &mut [u8]) {
+    fn send_packet(&mut self, recipient: usize, id: PacketId, plaintext: &mut Vec<u8>) {
         self.packets.push(Packet { sender: self.sender, recipient, id, bytes: plaintext.to_vec() });
     }
 }
