@@ -19,9 +19,16 @@ The same word has the release's three numbers, which validators used to learn fr
 
 The frame thread reads the status with its snapshot, from memory. That read wakes the count only on a validator that has lost something. Routine repair sleeps until its next step, or until a count above 0.
 
+## Connections
+
+Without polls, the first request to a peer waits for a handshake of two round trips, and an attack after a quiet period finds every connection closed. On 120 machines with 1% loss under `mixed` and `random`,
+payloads had a p99 of 2,408 ms against 1,573 in release 0.6.0, in single runs. Other changes lay between those, and the cause was not isolated.
+
+So where the genesis round trip is at least 10 ms, a validator opens its standing connections in the first 3 s, and sends nothing on them. On one machine a handshake adds no delay, and 14,280 of them
+take about 10 s of CPU time, so there they open on demand.
+
 ## Costs
 
-- The first request to a peer waits for two more round trips. The connection then stays open.
 - Holders are ranked only by real requests.
 - A peer whose mesh works and whose service port is blocked no longer lowers `disk_loss_margin`. Its chunks still exist.
 

@@ -72,6 +72,7 @@ impl Service {
                 (callers, keys) = self.list_callers(&configurations.borrow_and_update());
                 self.listener.set_allowed_keys(keys);
                 sync.set_epoch(self.membership.get_network().epoch.clone());
+                sync.keep_connections_open();
                 continue;
             };
             let caller = key_index.map(|index| callers[index]);

@@ -134,6 +134,12 @@ impl SyncService {
         }
     }
 
+    /// Opens the standing connections to the current epoch's holders in the background, and again
+    /// after each failure, where round trips are long. Otherwise each opens with its first request.
+    pub fn keep_connections_open(&self) {
+        self.live_holders.keep_connections_open();
+    }
+
     /// Like [`Self::send_request`], but calls `extend_timeout` periodically while the request's
     /// connection delivers over a saturated link. The caller should not repeat the request meanwhile.
     pub async fn send_extensible_request(

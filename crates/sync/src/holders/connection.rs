@@ -26,6 +26,8 @@ use crate::{
 };
 
 const MAX_LINK_MARGIN_US: u64 = 10_000_000;
+/// The time after which a connection that is kept open, and has failed, is opened without a request.
+const REOPEN_DELAY_US: u64 = 3_000_000;
 /// The time in which all reads of one request batch queue their requests.
 const WRITE_DELAY_US: u64 = 2000;
 
@@ -74,13 +76,30 @@ impl Connection {
         }
     }
 
-    /// Runs until all senders of `queue` are dropped.
-    pub async fn run(mut self, mut queue: mpsc::Receiver<QueuedRequest>) {
+    /// Runs until all senders of `queue` are dropped. From `open_at_us` on, it keeps the connection
+    /// open even without a request.
+    pub async fn run(
+        mut self,
+        mut queue: mpsc::Receiver<QueuedRequest>,
+        mut open_at_us: Option<u64>,
+    ) {
         let connect_time_us = get_connect_time(&self.dialer.network).as_micros() as u64;
         let mut next_attempt_at_us = 0;
-        while let Some(request) = queue.recv().await {
-            self.add_request(request);
-            let mut attempted_id = None;
+        loop {
+            tokio::select! {
+                biased;
+                request = queue.recv() => match request {
+                    Some(request) => self.add_request(request),
+                    None => return,
+                },
+                () = wait_until(open_at_us) => {
+                    self.exchange_requests(&mut queue).await;
+                }
+            }
+            // A request that has timed out on a connection that was kept open has had its attempt.
+            let has_timed_out = self.get_deadline_us().is_some_and(|at_us| at_us <= get_time_us());
+            let mut attempted_id =
+                (has_timed_out && self.unwritten_id > self.first_id).then_some(self.first_id);
             // A peer that has restarted has closed a connection that worked, so its requests are repeated.
             while self.get_deadline_us().is_some_and(|deadline_us| {
                 attempted_id.is_none_or(|id| id < self.first_id && get_time_us() < deadline_us)
@@ -96,6 +115,7 @@ impl Connection {
             while !self.requests.is_empty() {
                 self.finish_request(PeerResponse::Unavailable);
             }
+            open_at_us = open_at_us.map(|_| get_time_us() + REOPEN_DELAY_US);
         }
     }
 

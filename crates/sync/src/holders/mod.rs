@@ -30,6 +30,12 @@ use crate::{
 /// The most requests that are queued for one peer, and the most that await its response.
 const MAX_REQUESTS_PER_PEER: usize = 128;
 
+/// From this round trip on, live connections are opened ahead of their requests. Below it a handshake
+/// costs more CPU time than delay. See `journal/status-in-packet-headers.md`.
+const MIN_EAGER_ROUND_TRIP_MS: u64 = 10;
+/// The time between two such handshakes after the start.
+const OPEN_INTERVAL_US: u64 = 25_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// Reads of recent payloads, which spend spare requests to save time.
@@ -155,7 +161,8 @@ impl Holders {
             });
         } else {
             let mut queues = self.queues.lock();
-            let queue = queues[usize::from(holder)].get_or_insert_with(|| self.start_task(holder));
+            let queue =
+                queues[usize::from(holder)].get_or_insert_with(|| self.start_task(holder, None));
             let meter = Arc::downgrade(meter);
             // A full queue drops `responder`.
             _ = queue.try_send(QueuedRequest {
@@ -183,10 +190,31 @@ impl Holders {
         self.queues.lock().get_mut(usize::from(peer)).map(Option::take);
     }
 
-    fn start_task(&self, peer: ValidatorIndex) -> mpsc::Sender<QueuedRequest> {
+    /// Keeps a connection to each current holder open, if a handshake would delay a request.
+    pub fn keep_connections_open(&self) {
+        if self.get_network().genesis.timing.round_trip_ms < MIN_EAGER_ROUND_TRIP_MS {
+            return;
+        }
+        let (peers, mut queues) = (self.list_current_holders(), self.queues.lock());
+        for peer in peers.iter().filter(|peer| *peer != self.own_index) {
+            // Each validator starts with another peer.
+            let position = (usize::from(peer) + queues.len()
+                - usize::from(self.own_index) % queues.len())
+                % queues.len();
+            let open_at_us = get_time_us() + position as u64 * OPEN_INTERVAL_US;
+            queues[usize::from(peer)]
+                .get_or_insert_with(|| self.start_task(peer, Some(open_at_us)));
+        }
+    }
+
+    fn start_task(
+        &self,
+        peer: ValidatorIndex,
+        open_at_us: Option<u64>,
+    ) -> mpsc::Sender<QueuedRequest> {
         let (sender, requests) = mpsc::channel(MAX_REQUESTS_PER_PEER);
         let connection = Connection::new(self, peer);
-        tokio::spawn(connection.run(requests));
+        tokio::spawn(connection.run(requests, open_at_us));
         sender
     }
 }

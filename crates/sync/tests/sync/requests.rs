@@ -286,3 +286,22 @@ async fn a_write_outlasts_the_request_timeout() {
         assert!(matches!(reader.read_message().await, Ok(Some(_))), "response {id} was discarded");
     }
 }
+
+#[tokio::test]
+async fn connections_over_long_links_open_without_a_request_and_again_after_a_failure() {
+    let mut chain = crate::build_chain(6, 1);
+    chain.keys.genesis.timing.round_trip_ms = 30;
+    let cluster = Cluster::start(&chain, &[]).await;
+    let peers = &cluster.nodes[1..];
+    cluster.nodes[0].sync.keep_connections_open();
+    for _ in 0..2 {
+        peers.iter().for_each(|node| *node.connections.lock() = Default::default());
+        crate::wait_until(|| peers.iter().all(|node| node.connections.lock().len() == 1)).await;
+    }
+    assert_eq!(cluster.sum_counters(|node| &node.request_count), 0);
+
+    let response =
+        cluster.nodes[0].sync.send_request(ValidatorIndex(1), PeerRequest::Certificate(1));
+    assert!(matches!(response.await, PeerResponse::Certificate(_)));
+    assert_eq!(peers[0].connections.lock().len(), 1, "the request opened another connection");
+}
