@@ -29,3 +29,8 @@ Attacks are `mixed` unless a row names a strategy. Each row is one run after one
 
 **Answers.** Proposals on ACKs remove the `inclusion` stage without faults (44 to 2 ms). Under `random` we had gained almost nothing: rounds were slower than in 0.6.0, and the largest stage was the wait for a batch.
 pacs.008 still collapsed for the largest bank, whose connector refused 205,000 requests, although its CPU time had halved. So CPU time was not the cause, as we had assumed.
+
+## Second cluster
+
+**Question.** After the fixes that the first traces led to, is the latency under attack lower than that of 0.6.0 in longer runs? Does the largest bank's pacs.008 load keep up, on one machine or split over two?
+Are two-phase payments final within 2 s under attack? Do the new frame timings leak the proposer when each validator has its own machine?
