@@ -25,17 +25,20 @@ import cluster_mutations
 import identity_checks
 import identity_mutations
 import message_checks
+import scheme_checks
+import scheme_mutations
 from bench_run import BenchRecord, BenchScenario, record_bench_run
 from cluster_run import record_cluster_run, record_identity_run
 from message_run import record_message_run
 from processes import FAKETIME_LIBRARY, Cluster
+from scheme_run import record_scheme_run
 from stall_monitor import report_stalls
 
 RecordT = TypeVar("RecordT")
 Check = Callable[[RecordT], Iterator[str]]
 
 MAX_PRINTED_VIOLATIONS = 3
-PARTS = ["cluster", "identity", "messages", "bench"]
+PARTS = ["cluster", "identity", "messages", "scheme", "bench"]
 # Each is (validator_count, has_archive).
 CLUSTER_SCENARIOS = [(6, False), (13, False), (7, True)]
 # The first scenario has no cut-off, so the short form needs no network namespace.
@@ -144,6 +147,16 @@ def check_messages(arguments: argparse.Namespace, directory: Path) -> bool:
     return run_checks(record, message_checks.CHECKS, message_checks.list_mutations)
 
 
+def check_scheme(arguments: argparse.Namespace, directory: Path) -> bool:
+    print("reserved, queued and linked payments on 6 validators", flush=True)
+    directory /= "scheme"
+    cluster = Cluster(arguments.program_directory / "pelham", directory, 6)
+    record = record_scheme_run(cluster, arguments.seed, is_short=arguments.short)
+    (directory / "record.pickle").write_bytes(pickle.dumps(record))
+    print(f"  {scheme_checks.summarize_record(record)}")
+    return run_checks(record, scheme_checks.CHECKS, scheme_mutations.list_mutations)
+
+
 def run_bench(arguments: argparse.Namespace, directory: Path, index: int) -> BenchRecord:
     scenario, program = BENCH_SCENARIOS[index], arguments.program_directory / "pelham-bench"
     return record_bench_run(program, directory / f"bench-{index}", scenario, arguments.seed)
@@ -196,6 +209,7 @@ def main() -> int:
         results = [check_cluster(arguments, directory, *scenario) for scenario in scenarios]
         results += [check_identity(arguments, directory)] if "identity" in parts else []
         results += [check_messages(arguments, directory)] if "messages" in parts else []
+        results += [check_scheme(arguments, directory)] if "scheme" in parts else []
         results += [check_bench(arguments, record) for record in records]
     finally:
         stop_event.set()
