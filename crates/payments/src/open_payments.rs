@@ -6,7 +6,8 @@
 use pelham_client::{CertifiedEntry, Mode, Transfer, TransferResult};
 use pelham_iso20022::Funding;
 use pelham_types::{
-    AccountId, Kind, Link, LinkLeg, MAX_LINK_LEGS, OPERATOR, Outcome, ReasonCode, Role, TransferId,
+    AccountId, Action, Kind, Link, LinkLeg, MAX_LINK_LEGS, OPERATOR, Outcome, ReasonCode, Role,
+    TransferId,
 };
 
 use crate::{Ledger, Unavailable, terms::select_waiting_timeout};
@@ -83,18 +84,49 @@ async fn end_payment(
 ) -> TransferResult {
     let result = match request {
         None => find_latest_entry(ledger, first).await,
-        Some(request) => match ledger.submit_transfer(request).await.get_entry() {
-            Some(entry) => {
-                // A request that takes effect has the completion in its own block.
-                let has_ended = entry.get_outcome() == Outcome::Recorded
-                    && entry.get_entry().get_role() == Role::Answer;
-                let min_height = if has_ended { entry.get_header().height } else { 0 };
-                ledger.wait_for_completion(&first, min_height).await
-            }
-            None => Err(Unavailable),
-        },
+        Some(request) => submit_ending_request(ledger, first, request).await,
     };
     result.map_or(TransferResult::Unknown, |entry| TransferResult::Certified(entry).separate_open())
+}
+
+/// Submits the answer or cancellation `request`, and returns the completion of its payment `first`.
+///
+/// All such requests for one payment share an id. If an ineffective one has used that up, such as one
+/// whose bundle has expired in a halt, this one takes a new id. The ledger ends a payment only once.
+async fn submit_ending_request(
+    ledger: &impl Ledger,
+    first: CertifiedEntry,
+    request: Transfer,
+) -> Result<CertifiedEntry, Unavailable> {
+    let mut result = ledger.submit_transfer(request.clone()).await;
+    let entry = result.get_entry().ok_or(Unavailable)?;
+    let is_too_late = entry.is_own() && entry.get_outcome() == Outcome::NotOpen;
+    if !has_ended_payment(entry) && !is_too_late {
+        let latest = find_latest_entry(ledger, first.clone()).await?;
+        if latest.get_outcome().is_final() {
+            return Ok(latest);
+        }
+        result = Box::pin(ledger.submit_transfer(request.with_id(TransferId::now_v7()))).await;
+    }
+    let entry = result.get_entry().ok_or(Unavailable)?;
+    // A request that takes effect has the completion in its own block.
+    let min_height = if has_ended_payment(entry) { entry.get_header().height } else { 0 };
+    ledger.wait_for_completion(&first, min_height).await
+}
+
+fn has_ended_payment(entry: &CertifiedEntry) -> bool {
+    entry.get_outcome() == Outcome::Recorded && entry.get_entry().get_role() == Role::Answer
+}
+
+/// Returns the operator's rejection of the funding request `first` with `reason_code`, or else its
+/// acceptance, and the reference under which it is proposed. That is new, so that a proposal that is
+/// approved too late does not use up the id of the next one.
+pub fn build_answer_action(
+    first: &CertifiedEntry,
+    reason_code: Option<ReasonCode>,
+) -> (String, Action) {
+    let answer = Transfer::new_answer(first, reason_code).with_id(TransferId::now_v7());
+    (answer.id.to_string(), Action::Answer(answer.to_bare_instruction()))
 }
 
 /// Returns a member's request `id` that the operator make `funding`. A defunding reserves its amount.

@@ -3,14 +3,16 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use pelham_client::{CertifiedEntry, Transfer, TransferResult};
+use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_connector::http::parse_link;
 use pelham_payments::{
     Submission, Terms,
-    open_payments::{answer_payment, awaits_answer_of, cancel_payment, find_payment},
+    open_payments::{
+        answer_payment, awaits_answer_of, build_answer_action, cancel_payment, find_payment,
+    },
     settlement::is_already_settled,
 };
-use pelham_types::{AccountId, Action, Outcome, ReasonCode, TransferId, input::parse_transfer_id};
+use pelham_types::{AccountId, Outcome, ReasonCode, TransferId, input::parse_transfer_id};
 
 use crate::{
     exit::Exit,
@@ -77,9 +79,8 @@ pub async fn answer_reservation(
     let submission = session.create_settler()?.begin_submission();
     let first = require_payment(&submission, debtor, arguments.id).await?;
     if awaits_answer_of(&first, session.member) {
-        let answer = Transfer::new_answer(&first, reason_code).to_bare_instruction();
-        let action = Action::Answer(answer);
-        if arguments.proposal.save_if_requested(&session, &answer.id.to_string(), &action).await? {
+        let (reference, action) = build_answer_action(&first, reason_code);
+        if arguments.proposal.save_if_requested(&session, &reference, &action).await? {
             return Ok(Exit::Success);
         }
     }

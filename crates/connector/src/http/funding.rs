@@ -17,7 +17,7 @@ use pelham_payments::{
     settlement::is_already_settled,
 };
 use pelham_types::{
-    Action, Approval, Configuration, Kind, OPERATOR, ProposedAction, TransferId,
+    Action, Approval, Configuration, Kind, OPERATOR, Outcome, ProposedAction, TransferId,
     input::{Notation, parse_transfer_id},
 };
 use serde::Deserialize;
@@ -151,9 +151,12 @@ pub(super) async fn approve_proposal(
         return Ok((StatusCode::ACCEPTED, Json(ResultView::from_proposal(proposal))));
     }
     let result = client.submit_action(&proposal).await;
-    let (Some((debtor, id)), Some(_)) = (payment_key, result.get_entry()) else {
+    let (Some((debtor, id)), Some(answer)) = (payment_key, result.get_entry()) else {
         return Ok(build_response(&service, instruction.id, &result));
     };
+    if answer.get_outcome() == Outcome::Expired {
+        return Err(refuse("the proposal has expired without effect; answer the request again"));
+    }
     let submission = service.settler.begin_submission();
     let completion = match find_payment(&submission, debtor, id).await {
         Ok(Some(first)) => submission.wait_for_completion(&first, 0).await.ok(),

@@ -8,13 +8,15 @@ use axum::{
     http::StatusCode,
 };
 use futures_util::future::join_all;
-use pelham_client::{CertifiedEntry, Transfer, TransferResult};
+use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_payments::{
     Submission,
-    open_payments::{answer_payment, awaits_answer_of, cancel_payment, find_payment},
+    open_payments::{
+        answer_payment, awaits_answer_of, build_answer_action, cancel_payment, find_payment,
+    },
 };
 use pelham_types::{
-    AccountId, Action, Configuration, Outcome, ReasonCode, TransferId, input::parse_transfer_id,
+    AccountId, Configuration, Outcome, ReasonCode, TransferId, input::parse_transfer_id,
 };
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -105,8 +107,8 @@ async fn submit_answer(
     };
     let id = first.get_entry().instruction.id;
     if needs_approvals(service) && awaits_answer_of(&first, service.client.get_member()) {
-        let answer = Transfer::new_answer(&first, reason_code).to_bare_instruction();
-        let proposal = propose_action(service, answer.id.to_string(), Action::Answer(answer)).await;
+        let (reference, action) = build_answer_action(&first, reason_code);
+        let proposal = propose_action(service, reference, action).await;
         return proposal.unwrap_or_else(|_| build_view(id, TransferResult::Unknown));
     }
     build_view(id, answer_payment(submission, first, reason_code).await)

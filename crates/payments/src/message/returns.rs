@@ -11,7 +11,10 @@ use pelham_iso20022::{
 };
 use pelham_types::{CloseReason, Entry, Kind, Outcome, TransferId, derive_transfer_id};
 
-use super::{selection::Search, transaction::PreparedTransaction};
+use super::{
+    selection::{RETRY_DELAY, Search},
+    transaction::PreparedTransaction,
+};
 use crate::{
     Ledger, Unavailable,
     legacy::{self, OldReturn},
@@ -69,7 +72,11 @@ impl PreparedTransaction {
             .expect("a valid return has a payment and an original");
         let search =
             Search { original, debtor: payment.creditor, counterparty: Some(payment.creditor) };
-        let selection = search.select_payment(ledger).await?;
+        let mut selection = search.select_payment(ledger).await?;
+        if selection.as_ref().is_ok_and(|(_, entry)| !entry.get_outcome().is_final()) {
+            tokio::time::sleep(RETRY_DELAY).await;
+            selection = Box::pin(search.select_payment(ledger)).await?;
+        }
         Ok(selection.and_then(|(booking, _)| check_returnable(&booking, &payment)))
     }
 

@@ -16,8 +16,9 @@ use crate::{
     open_payments::find_latest_entry,
 };
 
-/// The bank may know a payment from a validator that is this far ahead of those that answered.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The bank may know a payment, or its completion, from a validator that is this far ahead of those
+/// that answered.
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The selected value, or why there is none.
 pub(super) type Selection<T> = Result<Result<T, Rejection>, Unavailable>;

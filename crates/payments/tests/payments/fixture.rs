@@ -91,6 +91,11 @@ impl Fixture {
         Session::new(&self.network, member, 0)
     }
 
+    /// Runs `task` in a new process of `member`.
+    pub fn run_session<T>(&self, member: AccountId, task: impl AsyncFnOnce(&Session) -> T) -> T {
+        self.runtime.block_on(task(&self.start_session(member)))
+    }
+
     pub fn execute_request(&self, member: AccountId, request: &Request) -> Vec<TransactionStatus> {
         self.runtime.block_on(request.execute_request(&self.start_session(member)))
     }

@@ -10,6 +10,7 @@ mod ids;
 mod memory;
 mod model;
 mod old_messages;
+mod open_payments;
 mod requests;
 mod returns;
 mod selection;

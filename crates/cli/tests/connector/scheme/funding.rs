@@ -77,8 +77,15 @@ fn funding_and_answers_need_the_threshold_of_operators() {
     let funding = first.post_body("/v1/funding", order).expect_json(202)["proposal"].take();
     wait_for_items(&first, "open=true", 1);
     let answers = json!({ "answers": [{ "debtor": 0, "id": "W-1", "answer": "accept" }] });
-    let answer =
-        first.post_body("/v1/answers", answers).expect_json(200)["results"][0]["proposal"].take();
+    let propose_answer = || {
+        first.post_body("/v1/answers", &answers).expect_json(200)["results"][0]["proposal"].take()
+    };
+    // An answer that is approved too late must leave the request to a later one.
+    let expired = add_fields(propose_answer(), json!({ "expires_at_ms": 1, "approvals": [] }));
+    let expired = first.post_body("/v1/approvals", expired).expect_json(202)["proposal"].take();
+    let refusal = second.post_body("/v1/approvals", expired).expect_json(400);
+    assert!(refusal["message"].as_str().unwrap().contains("has expired"), "{refusal}");
+    let answer = propose_answer();
     for proposal in [funding, answer] {
         assert_eq!(
             first.post_body("/v1/approvals", &proposal).expect_json(202)["outcome"],

@@ -358,9 +358,10 @@ impl Chain {
         let sources = (bundles.iter())
             .flat_map(|item| item.bundle.instructions.iter().map(|_| item.source.clone()));
         let sources = sources.zip(&execution.outcomes).filter(|item| item.1.is_some());
-        for (certified, (source, _)) in certify_entries(&execution).into_iter().zip(sources) {
-            let Entry { debtor, instruction, .. } = *certified.get_entry();
-            self.entry_indexes.insert((debtor, instruction.id), self.entries.len());
+        // Derived entries have no source.
+        let sources = sources.map(|(source, _)| source).chain(std::iter::repeat(None));
+        for (certified, source) in certify_entries(&execution).into_iter().zip(sources) {
+            self.entry_indexes.insert(certified.get_entry().get_key(), self.entries.len());
             self.entries.push(StoredEntry { certified, source });
         }
         if self.options.planted_bug == Some(PlantedBug::KeysOnRejection) {
