@@ -4,7 +4,7 @@
 
 use pelham_client::TransferResult;
 use pelham_iso20022::{
-    Answer, Reason, Rejection, Routing, StatusQuery,
+    Answer, Reason, Rejection, Routing, StatusQuery, format_ledger_reference,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
 use pelham_types::AccountId;
@@ -13,7 +13,11 @@ use super::{
     selection::{Search, Selection},
     status_query::PreparedQuery,
 };
-use crate::{Ledger, Unavailable, open_payments::answer_payment, settlement::build_status};
+use crate::{
+    Ledger, Unavailable,
+    open_payments::{answer_payment, awaits_answer_of},
+    settlement::build_status,
+};
 
 /// An answer, and the debtor of its payment.
 pub(super) struct PreparedAnswer {
@@ -68,6 +72,15 @@ impl PreparedAnswer {
             Ok(first) => first,
             Err(rejection) => return Ok(Err(rejection)),
         };
+        // A debtor could otherwise make a reservation's payload name a payment that has settled without
+        // an answer. The creditor would read the ACSC of that as the reservation's.
+        if !awaits_answer_of(&first, ledger.get_member()) {
+            let detail = format!(
+                "the payment at {} takes no answer; name a reserved one by its ClrSysRef",
+                format_ledger_reference(first.get_cursor())
+            );
+            return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
+        }
         let id = first.get_entry().instruction.id;
         match answer_payment(ledger, first, self.answer.reason_code).await {
             TransferResult::Unknown => Err(Unavailable),

@@ -4,6 +4,7 @@ use std::{num::NonZeroU32, pin::pin, time::Duration};
 
 use futures_util::future::select;
 use pelham_client::{CertifiedEntry, Mode, Transfer, TransferResult};
+use pelham_iso20022::format_ledger_reference;
 use pelham_payments::{
     Ledger,
     open_payments::{answer_payment, cancel_payment},
@@ -12,6 +13,7 @@ use pelham_types::{AccountId, IdElement, Outcome};
 use tokio::time::sleep;
 
 use crate::{
+    examples::{PACS008, replace_element},
     fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, build_submission},
     memory::{MAX_READ_LAG, Options},
     requests::{Credit, EUR, Return, Transaction, summarize_status},
@@ -96,4 +98,25 @@ fn another_process_returns_a_payment_right_after_its_acceptance() {
         settled_count += usize::from(code == "ACSC");
     }
     assert!(settled_count > 100, "only {settled_count} returns have settled");
+}
+
+/// The creditor would credit its customer with the reserved amount, which then returns to the debtor.
+#[test]
+fn an_answer_never_gets_the_status_of_another_payment_that_a_reservations_payload_names() {
+    let rejection = include_str!("../../../../examples/messages/pacs002.xml");
+    let acceptance = replace_element(&rejection.replace("RJCT", "ACCP"), "StsRsnInf", "");
+    let fixture = Fixture::new(IdElement::Uetr);
+    fixture.settle_message(DEBTOR, &PACS008.replace("125.50", "0.01"));
+    let transfer = Transfer::new(CREDITOR, EUR, 12_550).with_payload(PACS008);
+    let first = open_payment(&fixture, transfer, Mode::TwoPhase);
+    fixture.assert_statuses(CREDITOR, [(acceptance.clone(), "PDNG")]);
+    assert_eq!(fixture.get_net_paid_amount(), 1);
+
+    // The location selects the reservation, whatever its payload states.
+    let location = format_ledger_reference(first.get_cursor());
+    let acceptance =
+        acceptance.replace("</TxSts>", &format!("</TxSts><ClrSysRef>{location}</ClrSysRef>"));
+    let acceptance = replace_element(&acceptance, "OrgnlEndToEndId", "");
+    fixture.assert_statuses(CREDITOR, [(replace_element(&acceptance, "OrgnlUETR", ""), "ACSC")]);
+    assert_eq!(fixture.get_net_paid_amount(), 12_551);
 }
