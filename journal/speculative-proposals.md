@@ -49,7 +49,8 @@ Instead each validator checks its own batches. At its first vote it applies the 
 - That was not enough. On 120 machines under `mixed`, 6% of a validator's checks failed, most blocks had no batch of the previous round, and p99 was no better than without speculation: 1,272 and 1,295 ms against 1,103.
   Under `equivocate`, which has no withholding authors, the stages from batch to certificate took 263 ms against 357. Exclusions lapsed between a withholder's failures. So trust now needs the timely ACKs for the author's latest batch.
   With 48 processes under `mixed` and `random`, two runs each, failed checks fell from 3.8% to 0.1%, and the time without speculation from 26-38% to none.
-- Under `fast-random` speculation costs finalizations: 54% against 57%, with a p99 of 1,496 against 1,077 ms in six seeds. The mean of the slowest quarter is 6% higher.
+- Under `fast-random`, voters lose ACKs and READYs, and so many proposals are missing that the check passes anyway. With `--cpu-percent 100` and 12 seeds of 10 s, 40% of the rounds finalized, against 54% without speculation.
+  The mean of the slowest quarter was 1,158 against 1,025 ms. So a validator also stops while over 45% of the recent rounds bring no certificate. That takes some seconds, and gave 47% and 1,126 ms. Four other attacks were unchanged.
 
 ## Not built
 

@@ -67,3 +67,5 @@ restore the old wait with a late proposal, but cannot cause the run. With that l
 
 `random`, before the change to split rounds, by score: `combined` 551, `vote-and-split` 528, `equivocate` 512, `early-quorum` 478, `equivocated-batches` 446, `mixed` 418, `censor` 398, `selective-votes` 385,
 `false-finality` 372, `decoy` 303.
+
+A small search over all strategies and schedules (5 generations of 15 runs of 5 s, n = 24) found no new kind of attack. Its best find redraws the victims every 1.1 ms, like `fast-random`, and scored 902.
