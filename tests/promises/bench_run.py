@@ -14,7 +14,8 @@ from record import JsonObject
 
 TRACE_HEADER = "submit_at_us,id,debtor,creditor,amount,currency,payload_bytes"
 OUTCOMES_HEADER = (
-    "id,debtor,creditor,amount,currency,submit_at_us,certified_at_us,height,position,outcome"
+    "id,debtor,creditor,amount,currency,submit_at_us,certified_at_us,height,position,outcome,"
+    "final_at_us,final_height,final_position,final_outcome"
 )
 CURRENCIES = ("CHF", "EUR", "JPY")
 ROW_INTERVAL_US = 2_500
