@@ -16,7 +16,7 @@ A chain of one-block deltas would need up to 1,024 reads, and this needs 10. Bal
 
 Day totals and alerts are entries instead of state with its own read, so a receipt proves a closed day for ever. A day's reports are all in one block: spreading them needed a second set of totals, and its worst block was nearly as large.
 
-`docs/ledger.md` has the figures. At 10,000 accounts with all 18 currencies in use, 2,000 random transfers touch every chunk and take 13 ms, against 2 ms at 120. Most of that copies and hashes the 1.3 KB of each account's day totals.
+`docs/concepts/ledger.md` has the figures. At 10,000 accounts with all 18 currencies in use, 2,000 random transfers touch every chunk and take 13 ms, against 2 ms at 120. Most of that copies and hashes the 1.3 KB of each account's day totals.
 
 On 24 validators at 20,000/s, with 10,000 idle accounts and 18 currencies, the median latency was 187 to 196 ms against 194 to 199. The p99 was 333 to 469 ms against 267 to 285.
 In the one run whose timeline was read, the first second after the last file of members had a p99 of 557 ms, and the next three had 221 to 262 ms.

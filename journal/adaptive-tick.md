@@ -1,4 +1,4 @@
-# The tick follows the CPU time
+# The tick follows the machine
 
 Supersedes the tick formula of [the validator's CPU time](validator-cpu.md).
 
@@ -49,6 +49,20 @@ A tick that is too short costs far more than one that is too long, and does not 
 
 Clients and gateways derived their timeouts from the genesis tick too. With 120 validators on 16 cores and a lower limit of 10 ms, rounds took 450 ms while standby gateways expected a batch within 26 ms.
 Clients sent 2,496 copies of 1,494 bundles, and p99 was 6.5 s against 2.3 s with the fixed tick. They now follow the current tick.
+
+## Timeouts no longer follow the median
+
+The first version derived every timeout from the median. That broke I5: f + k false advertisements moved it within the honest range, from 56 to 99 ms in a unit test, and a flood raised it by the CPU time that it cost.
+
+| option | verdict |
+| --- | --- |
+| a local measure of the run queue, or of the CPU time of a step | A flood raises both. On one machine it does so through the neighbors, even if the own handling of packets is left out |
+| timeouts from `tick_ms`, and only the pace adaptive | At 10 ms on a saturated machine that is the first row of the first table. The pace would also exceed the timeouts, and so be one itself |
+| a fixed formula for both, as in 0.6.0 | It must cover an attack, which costs 1.6 times as much (76 against 46 ms a round), so every quiet round would be that much longer |
+| **the formula for the timeouts, and the median for the pace, capped at that tick** | chosen |
+
+The formula reads only the configured addresses, the core count and the time of one signature, before any socket is open. Its constants are fitted to the CPU time of a round under attack at n = 120, and must follow that when it changes.
+The price: validators that share cores under different addresses are not detected, and a lightly loaded local cluster has the timeouts of a loaded one.
 
 ## Limits
 

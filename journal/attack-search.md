@@ -81,7 +81,7 @@ The next rows repeat quickly only on interrupted links, and make a cut-off autho
 | credit by time, 800 KB/s, and affinity | 3 s | 773 ms | 995 ms |
 
 Affinity alone gained nothing, because the victims' own links were still short of credit. Demoting the author's batch alone gained nothing either.
-These were experiments; `docs/network.md` describes what runs.
+These were experiments; `docs/internals/network.md` describes what runs.
 
 ## Finding 3: the bound on the tail assumes a fixed set of victims
 

@@ -3,8 +3,8 @@
 The strategies of that release were weaker than today's, so these runs describe no current behavior.
 
 Results for 120 real validator processes on one machine, with 33 Byzantine and 10 silenced
-validators unless stated otherwise. [The benchmark](../docs/bench.md) describes the strategies, the attackers
-and the checks, and [the protocol](../docs/protocol.md#outside-the-threat-model) says what is outside the
+validators unless stated otherwise. [The benchmark](../docs/internals/bench.md) describes the strategies, the attackers
+and the checks, and [the protocol](../docs/concepts/threat-model.md#outside-the-threat-model) says what is outside the
 threat model. [Performance](../docs/performance.md) has the results on separate machines.
 
 The machine is a virtual one with 32 AMD EPYC cores (AVX-512 IFMA), 125 GiB of memory and one
@@ -76,7 +76,7 @@ The attacker names 10 suspects a round. The three runs without a leak have seeds
 | `leak.timing-leak` | 147 | 37.4% | 12.4% | `leads_a_group`, 36.1% (p = 1.6e-13) | yes | 0 | 0 | 0.0 |
 
 Send jitter on one machine exceeds the 3 ms of `timing-leak`, so few of its proposers are found. The
-[simulator](../docs/testing.md) checks that control without jitter. Where the round trip is at least a tick, batches
+[simulator](../docs/internals/testing.md) checks that control without jitter. Where the round trip is at least a tick, batches
 share the proposals' frames and hide part of `size-leak`: with that forced on one machine, an attacker that followed only its best detector found 56%.
 The combined detectors have not been measured there.
 
@@ -139,7 +139,7 @@ payload is then read through one remaining validator.
 target/release/pelham-bench run --validators 120 --rate 5000 --duration 10 --byzantine 33 OPTIONS
 ```
 
-Reads of old payloads have [their own budget](../docs/ledger.md#requests-between-validators), so they slow down when many validators make them at once.
+Reads of old payloads have [their own budget](../docs/internals/network.md#requests-between-validators), so they slow down when many validators make them at once.
 
 ## Restarts and lost disks
 
@@ -159,7 +159,7 @@ In `down-60-s` one validator is down for a minute at 30,000 transfers/s.
 In the one run so far in which the disk kept its speed until then, the validator was ready after 3.9 s.
 
 With 40 validators, one that was wiped after 300,000 transfers (614 MB of payloads) had caught up after 5.1 s on an idle
-network. `/readyz` also waits for [chunk repair](../docs/ledger.md#chunk-repair).
+network. `/readyz` also waits for [chunk repair](../docs/internals/repair.md#chunk-repair).
 
 ```sh
 printf 'at_ms,action,validators\n31000,wipe,5\n125000,heal,5\n' > wipe.csv

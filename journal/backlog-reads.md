@@ -10,7 +10,7 @@
 - One part's timeout discarded all finished parts, and the retry was the same request. A connection was closed after 6 s without a *whole* message.
 - A holder charged every named batch as a read of its log, also those in its cache and those beyond its limit on reads. Hedged requests then throttled every replica at every holder.
 
-**Fix.** Large reads share a window that follows the rate at which new payloads arrive (`docs/reads.md`). Hedges wait for twice the expected time, a late part is split, and finished parts outlive a failed read.
+**Fix.** Large reads share a window that follows the rate at which new payloads arrive (`docs/internals/reads.md`). Hedges wait for twice the expected time, a late part is split, and finished parts outlive a failed read.
 Connections time out on a pause. A stream requests fewer copies of a page that is arriving. Holders charge the batches that they really look up.
 
 Hedging only on silence was rejected, because a replica that trickles is never silent. Only the first valid response is a sample, so a replica that loses against a hedge does not lower the rate.

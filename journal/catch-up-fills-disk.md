@@ -14,3 +14,10 @@ While segments are moving off such a disk, a lagging validator neither fetches n
 With half the rows, which restores its 24 MiB of IDs, the first start catches up. So it does with all rows on 96 MiB.
 
 **Cost.** A catch-up can still exceed `max_hot_bytes`, until the disk is nearly full. From then until its end, an archive outage can stop the validator, as the full disk did.
+
+**Later.** During an outage a catch-up pauses once three quarters of the low-space margin are used. Moving its segments as soon as `max_hot_bytes` is exceeded was rejected, because an outage could then stop a validator with ample space.
+
+
+**Why the script still fails.** Its million IDs take 47.4 MiB of its 48 MiB disk, so no fix can make it pass. The validator stops earlier, though, with 17 MiB of IDs: the last 1,024 heights stay local, and at the script's load their records alone exceed its `max_hot_bytes` of 16 MiB.
+At 30,000 transfers/s they take about 0.2 GB of the default 64 GiB. After the disk was enlarged to 96 MiB, the next start caught up in 7 s.
+Nothing told the operator that an archive cannot help, and the error said to free disk space. A start on a nearly full disk now logs the size of the IDs if they take over a quarter of it, and both messages say to enlarge the disk.

@@ -14,6 +14,7 @@ This entry names the decision that changed each of the others, so that nobody re
 | distinct payments share a `TxId`, after one with it was resolved | 1 of 3 settles | a `TxId` is a key unless the bank says otherwise | 3 of 3 with `unique_transaction_id = false` |
 | the date serial of a reused `TxId` in a CSV file | the second message gets AM05 | the same | with that setting, the file is refused |
 | a spreadsheet rewrites CSV ids to unlisted spellings | the original file is refused | the [id rule](csv-rules.md) | with `--intact-ids` for the original, four copies are refused and one gets `conflict` |
+| a retry and a resolution after a key loss must be final | both are PDNG with `ORIGINAL-ACSC` | [content that cannot be compared gets no outcome](last-wrong-answers.md) | none; a pacs.028 gets ACSC |
 | a stream across a key rotation | the script takes the first event for a transfer | a stream from `latest` starts with an event that states its cursor | passes once it skips that event |
 
 ## Not changed by a decision

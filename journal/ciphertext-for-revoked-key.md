@@ -1,6 +1,6 @@
 # A client could encrypt to a revoked key without a limit
 
-**Found by** the developers, by reading; it was not reproduced on real processes.
+**Found** by reading; it was not reproduced on real processes.
 
 **Cause.** The refresh every 30 s proved the configuration only as of the newest header from the client's own gateways, and a failed refresh changed nothing. Byzantine gateways could thus hide a revocation
 for as long as the client used no other, and pass each payload to the key's thief. The ledger skips such transfers, but the ciphertext has been sent.

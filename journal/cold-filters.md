@@ -43,7 +43,7 @@ of 30,000/s, one read would take 38 KB of writes an ID. The memory is now a sett
 The mean of 1.10 is above one. In the unit test, whose jobs never lag, the means are 0.70, 0.87 and 0.97, so I blame the background thread's lag, but did not isolate it.
 Without a rate limit, flushes starve all compactions, and the mean from 20 M to 40 M was 1.34 against 1.74. The small runs of these tests have filters of 40 bits a key, so they are covered, and rewritten, four times as often as real ones.
 
-[The manual](../docs/storage.md#disk-reads) has the latency in a cluster. Those runs were too short to finish a covering, so each ID read its shard's imported run: 1.03 pages.
+[The manual](../docs/internals/storage.md#disk-reads) has the latency in a cluster. Those runs were too short to finish a covering, so each ID read its shard's imported run: 1.03 pages.
 
 ## Old IDs
 

@@ -1,6 +1,6 @@
 # The CPU time of a pacs.008
 
-It supersedes the profile in [the connector's rate](connector-rate.md).
+[The connector's threads](connector-threads.md) supersede its result. It supersedes the profile in [the connector's rate](connector-rate.md).
 
 **Problem.** One connector on 4 threads settled 17,000 to 20,000 single pacs.008 a second, and the goal is 40,000. That allows 100 us each.
 

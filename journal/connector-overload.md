@@ -1,6 +1,6 @@
 # The connector under overload
 
-It supersedes the connector's part of [the first entry on overload](overload.md).
+[The connector's threads](connector-threads.md) supersede its rule for a lack of CPU time. It supersedes the connector's part of [the first entry on overload](overload.md).
 
 **Problem.** The connector refused only at 60,000 pending transfers, or once any request had waited 2 s, and only after it had parsed the request.
 On 120 machines under attack, the largest bank settled 20,000 of its 81,000 pacs.008, and 185,000 of its 205,000 refusals took over 100 ms. The other 119 banks kept up.

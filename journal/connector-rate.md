@@ -9,7 +9,7 @@ the limit of 20,000, and the connector now also speaks HTTP/2. Neither change wa
 
 ## Results
 
-[The manual](../docs/connector.md#performance) has the commands. Without faults one connector takes 30,000 a second, of which another delivers 12,000.
+[The manual](../docs/internals/measurements.md#the-connector) has the commands. Without faults one connector takes 30,000 a second, of which another delivers 12,000.
 
 With 13 validators, 3 of them `mixed`, a `random` attacker and 37,500 messages a second, three runs had a p99 of 6.0 to 6.8 s. One change at a time, with one run of 5 s each on an idle 32-core machine:
 

@@ -14,4 +14,4 @@
 
 ## A related lead that is no bug
 
-In `fuzz_content_answers 2 5`, AM05 `ORIGINAL-RJCT-AB03` became ACSC. Between the two answers, the bank sent the transaction again with its unused `UETR`, without the duplicated `TxId` and with a new `MsgId`, and that settled. The first message is a copy of that payment, and money moved once. Keeping the rejection would invite a second payment. `a_refused_duplicate_gets_the_status_of_a_later_copy_that_settled_with_its_uetr` shows it, and `docs/iso20022.md` now says so.
+In `fuzz_content_answers 2 5`, AM05 `ORIGINAL-RJCT-AB03` became ACSC. Between the two answers, the bank sent the transaction again with its unused `UETR`, without the duplicated `TxId` and with a new `MsgId`, and that settled. The first message is a copy of that payment, and money moved once. Keeping the rejection would invite a second payment. `a_refused_duplicate_gets_the_status_of_a_later_copy_that_settled_with_its_uetr` shows it, and `docs/integration/iso20022.md` now says so.

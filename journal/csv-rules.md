@@ -49,7 +49,7 @@ Earlier rows now count only in a comma-delimited file, where an unquoted amount 
 ## What stays a heuristic
 
 The grammar refuses `Total`, but not `GRAND-TOTAL`, and a member with numeric ids sets `intact_ids` for good. So the check of totals stays, and `--intact-ids` no longer disables it.
-Refusing every row that is the sum of others would refuse 100, 100, 200. A total with an id and a creditor like those of the payments is still paid.
+Refusing every row that is the sum of others would refuse 100, 100, 200. A total with an id and a creditor like those of the payments was still paid, until [a later rule](last-wrong-answers.md) refused that file too.
 The checks of split amounts, stray quotes and commented rows stay too: they ask whether the text has a second reading as payments, and read no meaning.
 
 ## Results
@@ -58,6 +58,8 @@ The checks of split amounts, stray quotes and commented rows stay too: they ask 
 
 Three samples were saved in 198 other ways, with other delimiters, encodings, line ends, titles and number formats. None was misread. Of those with the same content, four were refused, each with its cause:
 three have an undeclared column, and one a `payload` at the end of the file without a line end.
+
+With the later rules, 181 forms of two payment files and a directory, and 136 of eight messages, went to a running network. No payment was misread. The directory's reader refused semicolons, tabs, upper-case names and empty rows, and now takes them.
 
 | earlier reproduction | decision | now |
 | --- | --- | --- |

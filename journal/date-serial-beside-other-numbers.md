@@ -1,6 +1,6 @@
 # A CSV row paid again as a date serial, beside another id of five digits
 
-**Found** by the developers, as a limit of [respelled ids](respelled-csv-ids.md): `2027-01-02`, then a file with `12345` and `46389`.
+**Found** during development, as a limit of [respelled ids](respelled-csv-ids.md): `2027-01-02`, then a file with `12345` and `46389`.
 
 **Cause.** Only the file's other ids decided whether a number is a serial. Nothing related the serial to its date.
 

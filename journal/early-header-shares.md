@@ -4,7 +4,7 @@
 
 A transfer took seven all-to-all steps, and the last two did the same job twice: q finalize votes,
 then execution, then q header shares. If the header is known when the finalize vote leaves, one
-quorum can be both. [The protocol](../docs/protocol.md#certificates) has the rules and the safety argument.
+quorum can be both. [The protocol](../docs/internals/protocol.md#certificates) has the rules and the safety argument.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Release 0.3.0 on separate machines
 
-`docs/performance.md` has the method and the figures of 3bceeca. This entry has the targets, the other runs, and what went wrong. Each row is one run, with the columns of that page.
+`docs/performance.md` has the method. This entry has the targets, the runs, and what went wrong. Each row is one run.
 
 ## 3bceeca against the targets
 
@@ -34,7 +34,7 @@ contended, so that shows nothing.
 
 **Power loss.** The test [below](#power-loss) was repeated on 3bceeca with five losses in 68 s. All 40,300 receipts and payloads were then read back through each of the six validators, and none matched altered payloads.
 
-**Machine time.** About 1,348 core-hours in all, of 1,350. The last 373 were: 87 for experiments, 35 for a commit that failed the settling flood, 250 for 3bceeca, and 1 for the power losses. About 80 of them were lost to the void runs and to a missing build.
+**Machine time.** About 1,348 core-hours in all. The last 373 were: 87 for experiments, 35 for a commit that failed the settling flood, 250 for 3bceeca, and 1 for the power losses. About 80 of them were lost to the void runs and to a missing build.
 
 # Earlier commits
 
@@ -122,7 +122,7 @@ On machines of **2 cores** the largest banks have no reserve. In the warm-up run
 
 ### Where the time goes
 
-| [stage](../docs/bench.md#stages), mean / p99 ms | no faults | `random`, 3 minutes |
+| [stage](../docs/internals/bench.md#stages), mean / p99 ms | no faults | `random`, 3 minutes |
 | --- | --- | --- |
 | admission | 2 / 6 | 2 / 6 |
 | batching | 91 / 270 | 163 / 549 |
@@ -150,11 +150,11 @@ In rows marked †, the four largest debtors and the largest creditor have 8 cor
 | pacs.008, 20,000/s, `random` | 612 | 1,012 | 0 | 17,738 | 1,524 | 1,581 |
 | pacs.008, 37,500/s, `random` † | 601 | 1,147 | 0 | 33,417 | **2,949** | **3,015** |
 
-Without faults the largest banks' machines set the limit: the creditor's received at most 250 MB/s, and the small banks' p99 was 0.8 s at 300,000/s. Under attack the [authors' limit](../docs/admission.md) refuses bundles first.
+Without faults the largest banks' machines set the limit: the creditor's received at most 250 MB/s, and the small banks' p99 was 0.8 s at 300,000/s. Under attack the [authors' limit](../docs/internals/admission.md) refuses bundles first.
 
 ### The leak test
 
-Each machine captures its own traffic at 5,000 transfers/s, under `mixed`. The [observer](../docs/bench.md#the-leak-test) names 10 suspects a round.
+Each machine captures its own traffic at 5,000 transfers/s, under `mixed`. The [observer](../docs/internals/attacks.md#the-leak-test) names 10 suspects a round.
 
 | case | scored against | rounds | found | chance | beats chance |
 | --- | --- | --- | --- | --- | --- |
@@ -249,3 +249,17 @@ These runs took about 975 core-hours of separate machines: about 400 for rounds 
 
 On one machine, with 120 real processes at b61f1f7: `pelham-bench run --validators 120 --rate 2000 --duration 10 --non-holders 67-119 --deleted-holders 0-32 --silenced-holders 33-42`.
 Exactly 67 validators held chunks, and 43 of them were lost. All 20,000 payloads were read back.
+
+## Loss and floods at 3bceeca
+
+With `random`, an MTU of 1,500 and 1% loss, two runs had a p99 of 1.6 and 11.7 s. Three runs of three minutes under cut-offs, one with a committee change, had no late receipt.
+
+With `split`, `random`, and 33 banks that flood. These runs predate the [default limit](../docs/internals/admission.md#the-default-limit):
+
+| case | p50 ms | p99 ms | late | worst 5 s, per s | payload p99 ms | worst creditor |
+| --- | --- | --- | --- | --- | --- | --- |
+| junk | 652 | 1,090 | 0 | 24,345 | 1,139 | 1,188 |
+| settling transfers, after 5 s of history | 792 | 1,327 | 109 | 25,142 | 1,401 | 1,442 |
+| the same, with neither history nor rate limits | 798 | 1,647 | 608 | 24,411 | 1,794 | 1,942 |
+
+On machines of 2 cores the largest banks have no reserve, and have fallen seconds behind. Give such a bank's client cores of its own.

@@ -58,3 +58,28 @@ Most of it is retained for a count of rounds, so it shrinks as rounds get faster
 | touching the heap at the start | it moves the cost, and gives idle validators the memory of loaded ones |
 | huge pages | [they tripled the kernel's time](runtime.md#allocator) |
 | pools of decoded instructions and entries | without purging, the allocator is that pool |
+
+## Retention by time, and prefaulting
+
+`pelham-bench main-job` collapsed on a fresh machine of 32 cores, with 16 of 26 cores in the kernel. Validators reached 350 to 450 MiB, and the host backs each new page at about 30 us.
+A sampling allocator attributed the live heap after 10 s at 15,000/s under attack, where rounds took 650 ms:
+
+| holder | MiB | retained for |
+| --- | --- | --- |
+| executed blocks with their trees | 32 | 24 heights |
+| decoded batches | 26 | 16 heights |
+| the author's messages with all chunks | 13 | 16 rounds |
+| chunks | 12 | 32 MiB |
+| the ID index's memtables | 8 | |
+| the Reed-Solomon tables | 8 | built at the first bundle, in 30 ms |
+| everything live; resident | 140; 208 | |
+
+The first three now [scale with the tick](../docs/internals/performance-one-machine.md#running-a-large-cluster), down to a third, and the tables are built at the start.
+At 30,000/s the peak fell from 354 to 244 MiB without faults, and from 436 to 324 under attack, in single runs of 10 and 8 s. A profile under attack showed no rebuilt blocks.
+
+| also tried | result |
+| --- | --- |
+| glibc alone; glibc with one arena from 8 KiB on | 164 and 169 MiB resident against 208. The first took 100 ms a round against 76. The second was as fast, but real-time threads would share its lock |
+| prefaulting 300 MiB of each validator's heap | A cold run still had 12 cores in the kernel, for the page cache, the sockets and the generator |
+| the same in huge pages | Page faults took 17% against 5%, for the pages beyond those |
+| **`--prefault-mib`: the benchmark touches and frees the machine's memory** | The kernel's part of the validators' time in a cold main job fell from 61% to 33%, together with the retention. It cannot help where free pages return to the host |

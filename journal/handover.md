@@ -42,7 +42,7 @@ One run at n = 120 and 3,000 transfers/s, which overloaded the machine, had a re
 
 ## Release 0.3.0
 
-The [manual](../docs/committee.md#measurements) has five runs at n = 40. The first under `random` missed, with a gap of 5.0 s. It was the machine's first run, its plan took 4 s to be certified, and its
+The [manual](../docs/internals/measurements.md#a-committee-change) has five runs at n = 40. The first under `random` missed, with a gap of 5.0 s. It was the machine's first run, its plan took 4 s to be certified, and its
 handover 1.4 s. The report does not locate the gap. The other two shared their machine, and so did a control without a change, which had p50 1.7 s and a whole second without a receipt.
 So that case overloads one machine, but the gap's cause is not proved. Two runs at n = 25 and load averages of 180 to 430 left nobody out, with gaps of 1.7 and 6.2 s.
 On 120 saturated machines, commit cad7327 reshared in 29 s, left nobody out, and had a gap of 1.45 s.

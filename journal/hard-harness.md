@@ -48,7 +48,7 @@ Runs once mixed because they shared a network id. The start time now enters it, 
 
 ## Void runs
 
-The rule in [the benchmark's page](../docs/bench.md#void-runs) was fixed before any series. It keeps the steal and missing-result conditions of
+The rule in [the benchmark's page](../docs/internals/bench.md#void-runs) was fixed before any series. It keeps the steal and missing-result conditions of
 [starved machines](starved-machines.md), and adds a gap of 1 s, half the deadline. Slow fsyncs void nothing, because they may be the product's own doing.
 
 ## The leak test with repeats

@@ -21,7 +21,7 @@ and one `RtrId` with a corrected `OrgnlUETR` moved 200 EUR for 100.
 ## Decision
 
 A transaction is one group: its payment and up to two keys. If a key is in use, the client closes the id as `duplicate`, so the refusal is an entry too. A return's id follows from its `RtrId`, and its key is the first unused slot of its original.
-One stated value selects an original, and the others are only compared. `docs/iso20022.md` and `docs/exceptions.md` have the rules. They run over the trait `Ledger`, so tests can drive them in memory.
+One stated value selects an original, and the others are only compared. `docs/integration/iso20022.md` and `docs/integration/exceptions.md` have the rules. They run over the trait `Ledger`, so tests can drive them in memory.
 
 Details that the rules leave open:
 

@@ -54,7 +54,7 @@ A validator lowered its advertisement to the floor whenever one round's median b
 | | both | 1,524 | 1,036; 43 | 420-910 |
 | 150,000/s | both | **3,998** | 4,501; 200 | 440, the floor |
 | | and a threshold of 800 ms, twice the credit, single copies | **2,703** | 1,538; 17 | 890-1,350 |
-| | d66d833: 750 ms to the certificate, the usual credit, acknowledged uploads, [larger receive buffers](../docs/network.md#streams); other machines | 1,614 | 1,438 in all | |
+| | d66d833: 750 ms to the certificate, the usual credit, acknowledged uploads, [larger receive buffers](../docs/internals/network.md#streams); other machines | 1,614 | 1,438 in all | |
 | 200,000/s | as in the row of 800 ms | **5,145** | 1,957; 57 | 1,000-1,780 |
 
 At 200,000/s the tunnels of the largest debtor and creditor are full, at about 205 MB/s. The simulator was no help at these rates: at 48 validators it ran out of memory, and at 24 `max_batch_weight` binds first.

@@ -15,7 +15,7 @@ copies, the same four rounds differed at the same microseconds. That patch was d
 
 **Not fixed.** The time of an adoption cannot be independent of the votes that it adopts. Without early adoptions, a validator that has missed the proposals never votes,
 and under full attack every honest one is needed. The hint comes after f + k + 1 validators have voted and relayed their blocks, when a proposer has no job
-left, and the next round's tags are independent. So the brief's promise holds in these runs, but the stricter invariant 1 does not. The statistical result of one real run (p = 0.009) was not
+left, and the next round's tags are independent. So the promise of a hidden proposer holds in these runs, but the stricter invariant 1 does not. The statistical result of one real run (p = 0.009) was not
 examined again.
 
 **Limits of this result**, from a model tester's review, which found no counterexample. The f + k + 1 votes may be split or Byzantine, so they do not prove that the winner's block was

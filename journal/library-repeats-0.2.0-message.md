@@ -1,6 +1,6 @@
 # The library repeated a message of 0.2.0 before the migration
 
-**Found** by the developers, as a [limit of the migrations](missing-records-of-earlier-releases.md#what-remains).
+**Found** during development, as a [limit of the migrations](missing-records-of-earlier-releases.md#what-remains).
 
 **Cause.** Commands and the connector look up the alias of a transfer's id and values. The library did not.
 

@@ -18,7 +18,7 @@ It is one run, on a 32-core AMD EPYC virtual machine with one disk, beside other
 | transfers | 19.8 million, all certified, with no violation; 23,360/s in the worst 5 s |
 | latency | p50 126 ms, p99 567 ms, highest 1,483 ms. The median second's p99 is 377 ms in the first minute, and 344 ms in the last |
 | memory, median | 160 MB in the first minute, 455 MB in the seventh, 434 MB in the last. It steps up at each disk replacement. The ID index's filters can still grow to 384 MiB |
-| descriptors, median | 134 in the second minute, and 158 in the last. Each [run of the ID index](../docs/storage.md#id-index) holds one |
+| descriptors, median | 134 in the second minute, and 158 in the last. Each [run of the ID index](../docs/internals/storage.md#id-index) holds one |
 | local disk without the ID index, median | 210 to 216 MB from the second minute on. One sample of 1,320 was over the limit of 268 MB, by 5% |
 | restarts | ready after 0.8 to 1.6 s |
 | lost disks | voting after 1.4 and 7.8 s, and fully restored after 41 and 82 s |

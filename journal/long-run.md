@@ -18,7 +18,7 @@ No run had lasted more than a few minutes, so nothing showed whether memory, des
 | n = 6, 8 minutes, no faults | local disk and descriptors flat. Memory rose from 340 to 400 MB in the last five minutes |
 | n = 4, 10 minutes, to explain that | the ID filters grew by 4 bytes an ID, which is about half of the growth. Void: other work exhausted the machine's memory. It left 1.5 million transfers unanswered, and a read of old balances was refused for 30 s |
 | n = 13, 11 minutes, load average 80 to 140 | no violation, but p99 1,740 ms, and 0.5% of the transfers took over 2 s. A replaced disk reached 632 MB under a limit of 268 MB, and had not repaired its chunks after 330 s. A healthy one reached 324 MB during 40% steal time |
-| the same on later code | [published](../docs/long-run.md) |
+| the same on later code | [below](#the-hour-of-bd3ebb2) |
 
 The third run's backfill wrote faster than segments moved, which on a large ledger fills the disk. Backfill, the import of chunks and urgent repair now pause while the
 directory is above seven eighths of its limit, unless no segment is sealed. The replaced disk then peaked at 261 MB. Its faster repair came from [importing chunks](snapshots.md).
@@ -61,3 +61,19 @@ The hour of bd3ebb2 had 242 late transfers, by up to 5.1 s. It logged no bundles
 
 The hour's checks took 11 minutes, because one member's client read all blocks, and other members' reads get 6 MB/s from a validator. Each validator is now read through its own member's client,
 64 heights at a time. The replay of a 2-minute run, 3.6 million entries, then took under 10 s with 16 cores allowed. The validators' reads took over half of its CPU time.
+
+## The hour of bd3ebb2
+
+This is one run of commit bd3ebb2, on 8 cores of a shared virtual machine. It used `run`, with four restarts, one after a power loss, and two lost disks, but no archive outage and no watchers.
+
+| measure | result |
+| --- | --- |
+| transfers | 108 million, all certified and replayed, with no violation; 26,499/s in the worst 5 s |
+| latency | p50 82 ms, p99 217 ms. The median second's p99 is 221 ms in the first minute, and 188 ms in the last |
+| late | 242 transfers, by up to 5.1 s. Their cause was not traced |
+| memory, median | 630 MB in the sixth minute, 860 MB after both lost disks, and 680 MB in the last |
+| descriptors, median | 111 in the sixth minute, and 150 in the last. Each [run of the ID index](../docs/internals/storage.md#id-index) holds one |
+| local disk without the ID index | a median of 210 MB throughout; the highest sample was 474 MB |
+| restarts | ready after 1.3 to 2.0 s |
+| lost disks | ready after 43 and 111 s |
+| the first minute, afterwards | each validator returned 240 sampled transfers at their original positions, with their payloads |

@@ -1,6 +1,6 @@
 # Copies of payments of 0.2.0 and 0.3.0 paid again
 
-**Found** by the developers, as the limits of two fixes: a [split copy of the other type](content-guard-index.md), and a [copy with only a reused `TxId`](reused-transaction-id-copies.md).
+**Found** during development, as the limits of two fixes: a [split copy of the other type](content-guard-index.md), and a [copy with only a reused `TxId`](reused-transaction-id-copies.md).
 The library also paid the `TxId` of a message of 0.2.0.
 
 **Cause.** Those releases did not write the records by which today's code recognizes these copies.

@@ -1,6 +1,6 @@
 # A notice that 0.2.0 had delivered got FF01
 
-**Found** by the developers, as a known issue. Release 0.2.0 delivered a camt.056 without `TxInf`, and later ones refused its repeat.
+**Found** during development, as a known issue. Release 0.2.0 delivered a camt.056 without `TxInf`, and later ones refused its repeat.
 
 **Cause.** The parser refused it, so the ledger was never asked.
 

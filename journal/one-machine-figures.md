@@ -57,7 +57,7 @@ At 60,000/s the validators together write 1.1 GB/s to one disk, and cores stay i
 720,000 transfers were unanswered 5 s after the load, and count with their age at that time. So do 16,980 with 240 validators
 at 30,000/s. Every other run on this page certified every transfer.
 
-These runs used the opt-in [curve kernels](../docs/cryptography.md#avx-512-kernels). Without them, the default tick is 80 ms instead of 60.
+These runs used the opt-in [curve kernels](../docs/internals/cryptography.md#avx-512-kernels). Without them, the default tick is 80 ms instead of 60.
 On 32 such cores, p99 at 30,000/s was 843 and 867 ms in two runs of 15 s, and 3.6 and 4.1 s in two in which the host withheld about a tenth of the CPU time.
 
 ## Number of validators
@@ -87,7 +87,7 @@ A step has n² frames, so 240 validators saturate this machine at any rate.
 
 - One signature per transfer is the most expensive input, because every validator checks every signature.
   One debtor is the cheapest.
-- This ledger is small. [Storage](../docs/storage.md#id-index) covers random IDs on large ones.
+- This ledger is small. [Storage](../docs/internals/storage.md#id-index) covers random IDs on large ones.
 - The look-ups took 21 ms at p50 and 635 ms at p99. The streams delivered 193,425 payloads.
 
 ## An idle cluster

@@ -34,6 +34,14 @@ Now a checkpoint waits until the entries since the last one, plus 128 for each b
 
 **A large snapshot comes in parts from one peer.** Peers are at different heights, so only the sender has the newest pages. Each part is verified by itself, and a sender that stalls is dropped after a timeout.
 
-## Not solved
+## Fair expiry
 
-Expiries are in deadline order, 16,384 a block. A burst of a million delays the release of others' funds by 70 blocks. Fairness by debtor needs an index item for each payment.
+Expiries were in deadline order, 16,384 a block. So a million equal deadlines of Byzantine banks delayed the release of all others' funds by 70 blocks.
+
+| option | verdict |
+| --- | --- |
+| no budget | a block of a million completions takes about a second on every validator, and its streams more |
+| an index by debtor and deadline, with an item for each payment | two more map updates for every two-phase payment, and a copied chunk for each debtor in each block |
+| the pages' bounds as before, and an index by debtor of only the payments that a sweep has found overdue | chosen: a payment that is answered in time costs nothing more |
+
+The debtor that has used the least of the budget goes next, and pays for all legs of its link. The price is one sweep over a burst in a single block. Which payments were swept earlier is not committed, so the selection reads only deadlines before the block's time.

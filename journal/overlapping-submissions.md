@@ -1,6 +1,6 @@
 # Overlapping submissions both reported a new payment
 
-**Found by** the developers, who documented it. A model tester reproduced it with `k7_overlapping_submissions_unmarked`: one request sent to two connectors at once got `already_settled: false` from both.
+**Found** during development, and documented. A model tester reproduced it with `k7_overlapping_submissions_unmarked`: one request sent to two connectors at once got `already_settled: false` from both.
 
 **Cause.** A repeat was inferred from the height at which the submission began. Both copies have the same instruction, and an entry does not name its bundle.
 

@@ -59,3 +59,42 @@ Without that patch the delay line was the bottleneck. Single runs on 16 shared c
 
 So the streams fall behind only on a kernel that refuses BBR. With it, receipts stay within 25%, and payloads do not: 80 to 140 ms are a few retransmissions, which QUIC would need too. Neither QUIC nor more connections were measured.
 Under `mixed` and `random` at 16,000/s the payloads' p99 was 5.3 s without loss and 7.1 s with it, while 16 to 25% of them came through read replicas. That path was not traced, and is where I would look next.
+
+## Transports for clients
+
+A test program sent messages at a fixed interval through a TUN device with 30 ms of round trip, an MTU of 1,500 and 1% loss each way. Each case had 12 to 32 connections for 8 s. TCP had Pelham's socket options, and QUIC was quinn 0.11 with one stream for each message.
+Cells are p50 / p99 of the one-way time in ms, whose floor is 15.
+
+| transport | 4 KB each 100 ms | 48 KB each 100 ms | 256 KB each 250 ms |
+| --- | --- | --- | --- |
+| TCP with BBR, no loss | 16 / 16 | 29 / 30 | 30 / 31 |
+| QUIC with BBR, no loss | 15 / 15 | 15 / 21 | 45 / 199 |
+| **TCP with BBR** | 16 / 144 | 48 / 147 | 66 / 107 |
+| TCP with CUBIC | 18 / 75 | 269 / 2,057 | 3,517 / 5,979, and 57% undelivered |
+| four connections in turn | 16 / 141 | 47 / 155 | 55 / 172 |
+| each message split over four | 15 / 112 | 54 / 299 | 66 / 177 |
+| each message on two | 16 / 16 | 47 / 71 | 55 / 80 |
+| a small packet 3 ms after each message | 16 / 60 | 48 / 252 | 65 / 105 |
+| a retransmission margin of 15 ms, not 60 | 16 / 94 | 47 / 97 | 66 / 132 |
+| QUIC with BBR | 15 / 81 | 15 / 82 | 68 / 137 |
+| QUIC with CUBIC | 15 / 51 | 80 / 708 | 5,231 / 7,840, and 79% undelivered |
+
+The congestion control matters, and the transport hardly does. More connections do not help. QUIC saves 60 ms at the p99 of small messages, but those are receipts, which come six times, and pushes, which have 100 ms to spare.
+The one message on the critical path is a large upload, for which QUIC was no faster, and slower without loss. Only a second copy beats TCP everywhere, and the largest banks' uplinks have no room for it.
+A margin of 20 ms changed nothing in two runs of 13 validators: the receipts' p99 was 440 and 443 ms, against 417 and 428. So clients stay on one TCP connection with BBR.
+
+The tail of 2.4 s on 120 machines under attack and loss was probably [the replicas' queue](reads-from-ackers.md), which each retransmission lengthens.
+
+## All packets, on one machine
+
+After that change, with the mesh at an MTU of 1,500 too, on 16 shared cores:
+
+    scripts/run-with-loss 10 pelham-bench run --validators 13 --rate 6000 --duration 8 --link-delay-ms 15 --random-ids --watchers 13 --seed SEED
+
+| seed | p99 of receipts without and with loss, ms | of payloads | the worst creditor's | each bank's p99 of receipts |
+| --- | --- | --- | --- | --- |
+| 1, whose run without loss had a stall on the busy machine | 1,220, 593 | 1,229, 598 | 1,262, 614 | -56 to -49% |
+| 2 | 428, 471 | 430, 475 | 453, 496 | -2 to +24% |
+| 3 | 422, 458 | 430, 473 | 500, 481 | -8 to +12% |
+
+The median rises by 65 ms. In an earlier pair, 23 ms of 54 were in `batching` and 23 in `inclusion`, so the mesh's repairs cost about as much as the uploads'.

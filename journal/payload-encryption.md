@@ -52,7 +52,7 @@ Six pairs of simultaneous runs of the command below, with and without `--plainte
 
 ## Throughput
 
-Transfers/s at saturation on an otherwise idle virtual machine, with the command in release 0.2.0's `docs/privacy.md`. Its host was busy until the fourth
+Transfers/s at saturation on an otherwise idle virtual machine, with the command in release 0.2.0's `docs/concepts/privacy.md`. Its host was busy until the fourth
 pair, so the last two pairs, which differ by 3.8% and 3.9%, are the most reliable. Saturation was not compared at 120 validators.
 
 | pair | 1 | 2 | 3 | 4 | 5 | 6 |

@@ -2,7 +2,7 @@
 
 Model-written, by a model that wrote none of the code under test before this check. The harness is
 `tests/promises/`. It uses only the command line, the connector and the benchmark's files, and its
-ledger model was written from `docs/ledger.md`. Every check must also report deliberate changes to
+ledger model was written from `docs/concepts/ledger.md`. Every check must also report deliberate changes to
 the record that it has just accepted: 27 or 28 for a cluster run, and 11 for a benchmark run (12 in the
 [second check](#second-check)).
 
@@ -10,7 +10,7 @@ All runs of the first check used 6 cores of a shared 32-core machine whose load 
 
 ## Claims
 
-[Testing](../docs/testing.md#the-promises) lists the numbered promises. A cluster run has 13 faults, 4,000 to 7,000 entries, and 22 (n = 6) or 38 (n = 13) restarts. Nine
+[Testing](../docs/concepts/overview.md#the-promises) lists the numbered promises. A cluster run has 13 faults, 4,000 to 7,000 entries, and 22 (n = 6) or 38 (n = 13) restarts. Nine
 were checked (five at n = 6, four at n = 13), and 34 benchmark runs at n = 6 to 24, with seeds 1 to 3.
 Four of the cluster runs and 12 benchmark runs had their data in tmpfs. Three more runs ended early with
 the errors under [Defects](#defects). Only the last 14 runs had the fixes.
@@ -114,7 +114,7 @@ The first of them exposed a defect in the harness. The "late receipt" mutation s
 which is not late in a 20 s trace. It now sets exactly 2 s after the submission, and the saved record
 was checked again.
 
-The model check found no fork, with the state counts of `docs/testing.md`: 42,234,251 (3 rounds with disk
+The model check found no fork, with the state counts of `docs/internals/testing.md`: 42,234,251 (3 rounds with disk
 loss) and 24,302,378 (4 rounds). In 90 s each, the fuzzers found no failure in 3,405,565 (`wire`), 257,225
 (`disk`) and 15,481 (`inputs`) executions. No target gives malformed entries to the decoder of batch
 records: `wire` decodes only their prefix, and the edits of `disk` fail the log's checksum first.

@@ -7,7 +7,7 @@
 **Cause.** The verifier hashed the fields that it knew, through Python's lenient conversions, and printed the raw JSON. The format's page did not require otherwise.
 
 **Fix.** It refuses repeated keys, checks every object against a schema of exact types (`true` is an `int` in Python), and requires the plain form of amounts,
-ids and hexadecimal strings. A later format or an unreadable file exits with 2, as in `pelham verify`. `docs/receipts.md` states the rule.
+ids and hexadecimal strings. A later format or an unreadable file exits with 2, as in `pelham verify`. `docs/integration/receipts.md` states the rule.
 It cannot check an `operation`, whose encoding the page does not specify. At first it printed that, but exited with 0, so a script accepted a forged one.
 It now exits with 2 and prints nothing as valid, or with 1 if the entry is a payment. A model tester also found that a malformed genesis made a true receipt "invalid"; that is exit code 2 too.
 

@@ -43,7 +43,7 @@ Three minutes each. The runs under attack used 120 of 132 machines, chosen by a 
 No run had a violation, and every transfer was certified. The chance that a transfer takes over 2 s under full attack
 is the *over 2 s* column: at most 7 in a million. That holds only while every other honest machine is healthy.
 
-![Throughput and latency over three minutes under attack](../docs/images/throughput-under-attack.png)
+![Throughput and latency over three minutes under attack](images/throughput-under-attack.png)
 
 The plot's windows start on whole seconds. The table's slide more finely, so their minimum is lower.
 
@@ -114,10 +114,10 @@ Without faults the limit for a p99 under 2 s is **about 600,000/s**: A was below
 machines had just started. Under full attack the highest rate measured under 2 s is **250,000/s**, and B did not carry 300,000/s. At 600,000/s a validator
 moves 0.8 to 0.9 Gbit/s through its tunnel, and its frame thread takes two thirds of a core.
 
-At 1,300,000/s the cluster certified 642,549/s, its highest throughput. The excess waits unsigned in the [client](../docs/client.md), where `try_submit` refuses it at once, so that row's latency is
+At 1,300,000/s the cluster certified 642,549/s, its highest throughput. The excess waits unsigned in the [client](../docs/integration/client.md), where `try_submit` refuses it at once, so that row's latency is
 queueing. Admitted transfers took 1.4 s at p50 and 4.0 s at p99. The 60 smallest banks had 99.5% of their transfers certified 4 s after the load, with a p50 of 1.5 s and a p99 of 6.3 s.
 
-![Latency against load](../docs/images/latency-against-load.png)
+![Latency against load](images/latency-against-load.png)
 
 The plot shows cluster A.
 
@@ -130,7 +130,7 @@ One validator at 30,000 transfers/s and 15 rounds/s, without faults.
 | bytes received | instructions 2.0, chunks 1.8, bundle headers and proofs 1.3, proposals and relays 6.1, ACKs 7.3 MB/s | 148 Mbit/s | 167 Mbit/s |
 | disk | instructions, chunks and bundle headers 4.8, statements 0.4, ID index about 1 MB/s | 6.2 MB/s | 7.2 MB/s |
 | packets, fsyncs | 119 frames and one fsync per step | 3,600 and 30 a second | |
-| CPU | [cryptography](../docs/cryptography.md) 80, [mesh](../docs/network.md) 68, [execution](../docs/ledger.md) 14, [fsync](../docs/storage.md) 9 ms/s | 0.17 cores | 0.41 cores |
+| CPU | [cryptography](../docs/internals/cryptography.md) 80, [mesh](../docs/internals/network.md) 68, [execution](../docs/concepts/ledger.md) 14, [fsync](../docs/internals/storage.md) 9 ms/s | 0.17 cores | 0.41 cores |
 | latency | 6 steps, and 1 of waiting for a batch; a step is at least the 25 ms tick | 175 ms | 296 ms (p50) |
 
 Bytes and disk are close to the roofline. CPU is 2.4 times it, and latency 1.7 times. The CPU figures are scaled from warm

@@ -1,6 +1,6 @@
 # A replaced validator could deny a bank's own id
 
-**Found by** the developers, as a gap in the fix of `replaced-validator-in-poll.md`.
+**Found** during development, as a gap in the fix of `replaced-validator-in-poll.md`.
 
 **Symptom.** For 10 s after its last poll, a client took a replaced validator and two stale ones for proof that a settled id was absent.
 

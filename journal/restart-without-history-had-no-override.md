@@ -5,7 +5,7 @@ That gave up every balance. Before 6075fe81 the restart applied, and settlement 
 
 **Cause.** The refusal in `restart-with-unfinished-backfill.md` assumed that only validators that have passed the missing height can continue.
 
-**Fix.** The refusal stays the default. `--accept-lost-history` skips that one check, and `docs/operations.md` has the procedure. The option does not change the plan.
+**Fix.** The refusal stays the default. `--accept-lost-history` skips that one check, and `docs/operations/recovery.md` has the procedure. The option does not change the plan.
 
 **Test.** `network_restart_continues_from_a_snapshot_if_lost_history_is_accepted` follows the procedure with two surviving disks of six, up to a new transfer. With the option, the script settles a new transfer.
 

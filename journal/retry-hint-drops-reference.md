@@ -1,6 +1,6 @@
 # The hint after an unknown outcome dropped the reference
 
-**Found** by the developers. After `transfer --id INV-1` timed out, the command advised a retry with the id's UUID.
+**Found** during development. After `transfer --id INV-1` timed out, the command advised a retry with the id's UUID.
 
 **Cause.** The hint knew only the UUID. Such a retry pays at most once, but sends no reference, so the creditor would not see `INV-1`.
 

@@ -12,6 +12,8 @@ Every answer was right.
 
 **Cause.** The validators use all cores, also with their data on a tmpfs, so the disk is not the limit. On its own machine a validator takes 0.6 to 0.7 cores at that load, and 120 of those are more than 32.
 
+That was wrong for runs of over 8 s: those also exceed [the disk's sustained rate](one-machine-disk.md). [Two waits](one-machine-waits.md) were later removed too.
+
 **What was tried.** No fix: it needs less CPU time for each validator, and no wait or collapse was found behind it. One run of 60 s under attack had 5 s without any receipt. Whether that was a stall or only the overload was not established. This command showed it:
 
     pelham-bench run --validators 120 --rate 30000 --duration 60 --byzantine 33 --strategy split --attacker traffic

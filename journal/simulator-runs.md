@@ -1,6 +1,6 @@
 # Simulator sweeps and tables of releases 0.1.0 and 0.2.0
 
-These were in `docs/testing.md`. They predate the 67 ACKs, the cost model and the new admission, so they describe no current behavior.
+These were in `docs/internals/testing.md`. They predate the 67 ACKs, the cost model and the new admission, so they describe no current behavior.
 Seed 83520387 turned out to be a limit of the simulator: a power loss stayed armed after the fault period.
 
 ## Fault families

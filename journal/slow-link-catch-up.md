@@ -13,7 +13,7 @@ The script then ended after 33 and 36 MB, in 27 and 30 s. It did not help backfi
 
 The tester suggested comparing each latency with the minimum observed. That was not tried: the first samples are taken under the load of 64 requests, peers differ in distance and responses in size, and there was no time to review a second heuristic.
 
-**Fix.** `SaturationDetector` measures the bytes of incomplete responses, and extends the timeouts of the peers that deliver over a saturated link: see docs/network.md. It changes no window, so it cannot make a download serial.
+**Fix.** `SaturationDetector` measures the bytes of incomplete responses, and extends the timeouts of the peers that deliver over a saturated link: see docs/internals/network.md. It changes no window, so it cannot make a download serial.
 The transport reports extensions to the fetcher (`Input::TimeoutExtension`), to both downloads and to the chunk collector. A standing connection keeps a large response that progresses for up to 30 s. Callers that ask no other peer meanwhile still give up on a trickle after the request timeout.
 The server's write timeout limits a pause, and a request without a response permit gets `Unavailable` instead of a close.
 

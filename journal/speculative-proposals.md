@@ -2,6 +2,8 @@
 
 Supersedes "Proposing on ACKs" and the sealing rules in [shorter rounds](shorter-rounds.md) and [the timing of steps](step-timing.md).
 
+[Proposals on timely ACKs](timely-acks.md) have replaced the speculation that this entry describes.
+
 ## Problem
 
 A batch waited two rounds for a proposal: one step each for the batch, its ACKs and its READYs, and one of slack. Proposing on ACKs saves a whole round, and had been rejected twice.

@@ -1,6 +1,6 @@
 # An outage during the spelling check took two timeouts
 
-**Found** by the developers, as the cost of [batches with their own timeouts](spelling-check-on-a-slow-link.md).
+**Found** during development, as the cost of [batches with their own timeouts](spelling-check-on-a-slow-link.md).
 
 **Cause.** A large batch that failed was repeated at the minimal size with a new timeout.
 

@@ -1,6 +1,6 @@
 # `INV-5F3A` paid again after the library, 0.1.0 or a lost key had paid `INV-5f3a`
 
-**Found** by the developers, as the rest of [unguarded spellings](unguarded-spellings.md). This fix is partial.
+**Found** during development, as the rest of [unguarded spellings](unguarded-spellings.md). This fix is partial.
 
 **Cause.** Such an original has no guard, so only a look-up of its exact spelling finds it. The list had three letter cases, and one notation of a date.
 

@@ -1,6 +1,6 @@
 # A CSV row paid again if its original had no spelling guard
 
-**Found** by the developers, as the open part of [respelled ids](respelled-csv-ids.md): `transfer --id iNv-1`, then the row `INV-1`.
+**Found** during development, as the open part of [respelled ids](respelled-csv-ids.md): `transfer --id iNv-1`, then the row `INV-1`.
 
 **Cause.** Only CSV rows wrote guards. Any other original was found by looking up a list of spellings, and no list is complete.
 

@@ -1,7 +1,7 @@
 # The unordered mesh
 
 With 10 cut-offs rotating over 11 validators, the ordered mesh of 38b1e2f certified nothing: a victim's free window ended before it had
-read its backlog. The [new mesh](../docs/network.md#mesh) makes every packet count by itself. fd17662 replaced the old one.
+read its backlog. The [new mesh](../docs/internals/network.md#mesh) makes every packet count by itself. fd17662 replaced the old one.
 
 ## Old against new
 

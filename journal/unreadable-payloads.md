@@ -1,6 +1,6 @@
 # A dishonest debtor can settle a transfer whose payload is unreadable
 
-**Found by** the developers, by reading. Validators cannot decrypt, so they check an envelope only against its hash.
+**Found** by reading. Validators cannot decrypt, so they check an envelope only against its hash.
 
 **No fix exists** without showing validators the plaintext, or a proof of correct encryption for 64 KiB in every transfer. Nor would one help: a debtor can encrypt any bytes correctly, so a creditor must handle a useless payload anyway.
 It gets the money, and can return it.

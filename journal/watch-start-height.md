@@ -17,7 +17,7 @@ its start height. The connector's stream starts at the first block, so it has no
 One run had the reported result: the first payment settled at height 37, and `watch` started at 38. The connector missed nothing in any run.
 Another 22 runs are not counted, because a bug in the copy had stopped its load.
 
-**Fix.** A script waits for `watching from height`, or passes `--from`. `docs/cli.md` now says so.
+**Fix.** A script waits for `watching from height`, or passes `--from`. `docs/integration/cli.md` now says so.
 
 **Wrong guesses.** A dropped payload, and a last line that was not yet printed. The script waits 20 s for that line.
 

@@ -1,4 +1,4 @@
-# Prometheus alerting rules for a scrape job named "pelham". docs/operations.md has the procedures.
+# Prometheus alerting rules for a scrape job named "pelham". docs/operations/ has the procedures.
 # Each range holds at least four samples at the default scrape interval of one minute.
 groups:
   - name: pelham

@@ -13,6 +13,7 @@ parser.add_argument("--surge-rate", type=int, required=True, help="further trans
 parser.add_argument("--surge-seconds", type=int, nargs=2, default=[4, 7], metavar=("FROM", "UNTIL"))
 parser.add_argument("--surge-debtor", type=int, help="default: all members equally")
 parser.add_argument("--surge-payload-bytes", type=int, default=2048)
+parser.add_argument("--creditor", type=int, help="receives all transfers of the other members")
 options = parser.parse_args()
 
 generator = random.Random(1)
@@ -39,4 +40,6 @@ rows += [
 print("submit_at_us,id,debtor,creditor,amount,currency,payload_bytes")
 for index, (time_us, debtor, payload_bytes) in enumerate(sorted(rows)):
     creditor = (debtor + generator.randrange(1, options.members)) % options.members
+    if options.creditor not in (None, debtor):
+        creditor = options.creditor
     print(f"{time_us},surge-{index},{debtor},{creditor},1,EUR,{payload_bytes}")

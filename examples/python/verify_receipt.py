@@ -1,4 +1,4 @@
-"""Verifies a receipt offline, as docs/receipts.md specifies, with no code from Pelham."""
+"""Verifies a receipt offline, with no code from Pelham. See docs/integration/receipts.md."""
 
 import argparse
 import binascii

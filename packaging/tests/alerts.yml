@@ -1,5 +1,5 @@
 # Run with `promtool test rules`. Each alert is silent at the first time and fires at the second.
-rule_files: [../alerts.yml]
+rule_files: [../alerts.yml, ../observer-alerts.yml]
 evaluation_interval: 10s
 tests:
   - interval: 1m
@@ -228,3 +228,14 @@ tests:
           - exp_labels: {}
             exp_annotations:
               summary: More than 1% of the log's fsyncs take over 100 ms. Check the disk.
+  - interval: 1m
+    input_series:
+      - {series: 'pelham_observer_ready', values: 1 0x5}
+    alert_rule_test:
+      - {alertname: PelhamObserverNotReady, eval_time: 1m}
+      - alertname: PelhamObserverNotReady
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations:
+              summary: The observer is down, stale or incomplete. /readyz or its log gives the reason.

@@ -25,14 +25,16 @@ import cluster_mutations
 import identity_checks
 import identity_mutations
 import message_checks
+import operations_checks
+import operations_mutations
 import scheme_checks
 import scheme_mutations
 from bench_run import BenchRecord, BenchScenario, record_bench_run
-from cluster_run import record_cluster_run, record_identity_run
 from message_run import record_message_run
 from processes import FAKETIME_LIBRARY, Cluster
 from scheme_run import record_scheme_run
 from stall_monitor import report_stalls
+from validator_run import record_identity_run, record_validator_run
 
 RecordT = TypeVar("RecordT")
 Check = Callable[[RecordT], Iterator[str]]
@@ -108,7 +110,7 @@ def check_cluster(
     directory /= f"cluster-{validator_count}"
     cluster = Cluster(arguments.program_directory / "pelham", directory, validator_count)
     first_program = (arguments.upgrade_from or cluster.program) if has_archive else None
-    record = record_cluster_run(
+    record = record_validator_run(
         cluster,
         arguments.seed + validator_count,
         is_short=arguments.short,
@@ -154,7 +156,13 @@ def check_scheme(arguments: argparse.Namespace, directory: Path) -> bool:
     record = record_scheme_run(cluster, arguments.seed, is_short=arguments.short)
     (directory / "record.pickle").write_bytes(pickle.dumps(record))
     print(f"  {scheme_checks.summarize_record(record)}")
-    return run_checks(record, scheme_checks.CHECKS, scheme_mutations.list_mutations)
+    results = [run_checks(record, scheme_checks.CHECKS, scheme_mutations.list_mutations)]
+    if not arguments.short:
+        print(f"  {operations_checks.summarize_record(record)}")
+        results += [
+            run_checks(record, operations_checks.CHECKS, operations_mutations.list_mutations)
+        ]
+    return all(results)
 
 
 def run_bench(arguments: argparse.Namespace, directory: Path, index: int) -> BenchRecord:

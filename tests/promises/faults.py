@@ -31,6 +31,7 @@ CLOCK_OFFSETS = ("+3h", "-3h", "+0")
 CLOCK_STEP_DURATION_S = 2.5
 # The operators run `restart-network` to report, to approve and to apply.
 EXCHANGE_COUNT = 3
+FLIPPED_BIT_COUNT = 8
 
 
 class FaultInjector:
@@ -70,8 +71,11 @@ class FaultInjector:
                 self.truncate_batch_log,
                 self.kill_during_backfill,
                 self.reshare_key,
+                self.damage_history,
+                self.damage_batch_log,
             ]
-            faults += [self.interrupt_archive] if self.cluster.archive_directory.exists() else []
+            if self.cluster.archive_directory.exists():
+                faults += [self.interrupt_archive, self.delete_archive_objects]
             faults += [self.step_clocks] if FAKETIME_LIBRARY else []
         self.random.shuffle(faults)
         return faults
@@ -172,15 +176,53 @@ class FaultInjector:
         os.truncate(path, len(path.read_bytes().rstrip(b"\0")) // 2)
         self.start_wiped_validator(index)
 
+    def flip_bits(self, data_directory: Path, series: str) -> None:
+        """Damages the largest local file of the history's `series`, or of the batch `log`."""
+        prefix = "log" if series == "log" else f"store.history.{series}"
+        paths = [*data_directory.glob(prefix), *data_directory.glob(f"{prefix}.*.segment")]
+        lengths = {path: len(path.read_bytes().rstrip(b"\0")) for path in paths}
+        path = max(lengths, key=lengths.__getitem__)
+        with path.open("r+b") as file:
+            for offset in self.random.sample(range(lengths[path]), FLIPPED_BIT_COUNT):
+                value = os.pread(file.fileno(), 1, offset)[0] ^ 1
+                os.pwrite(file.fileno(), bytes([value]), offset)
+
+    def damage_file(self, series: str) -> None:
+        """Waits for the scan that follows the start. The final audit checks the repair."""
+        index, message = self.choose_validator(), "scanned the local history"
+        self.cluster.stop_validators([index], SIGTERM)
+        self.flip_bits(self.cluster.get_member_directory(index) / "data", series)
+        message_count = self.cluster.count_log_messages(message, index)
+        self.start_wiped_validator(index)
+        self.cluster.wait_for_log_message(message, index, message_count)
+        self.cluster.wait_until_ready()
+
+    def damage_history(self) -> None:
+        for series in ("records", "summaries", "certificates", "ids"):
+            self.damage_file(series)
+
+    def damage_batch_log(self) -> None:
+        self.damage_file("log")
+
+    def delete_archive_objects(self) -> None:
+        """Deletes all archived history and chunks of a running validator."""
+        index, message = self.choose_validator(), "restored the history"
+
+        def list_objects() -> list[Path]:
+            return list(self.cluster.archive_directory.glob(f"*/{index}/**/*.part*"))
+
+        wait_until(lambda: bool(list_objects()), f"validator {index} has archived a segment")
+        message_count = self.cluster.count_log_messages(message, index)
+        for path in list_objects():
+            path.unlink()
+        self.cluster.wait_for_log_message(message, index, message_count)
+
     def kill_during_backfill(self) -> None:
         index, message = self.choose_validator(), "backfilling the history"
         self.replace_disk(index, None)
-        message_count = self.cluster.count_log_messages(message)
+        message_count = self.cluster.count_log_messages(message, index)
         self.cluster.start_validator(index)
-        wait_until(
-            lambda: self.cluster.count_log_messages(message) > message_count,
-            f"validator {index} logs {message!r}",
-        )
+        self.cluster.wait_for_log_message(message, index, message_count)
         time.sleep(self.random.uniform(0, 0.2))
         self.cluster.stop_validators([index], SIGKILL)
         self.start_wiped_validator(index)
@@ -320,6 +362,9 @@ class FaultInjector:
 
     def restart_network(self) -> None:
         """Loses n - q + 1 disks, follows the runbook, and then starts only q validators."""
+        # That is over f + k disks, so a payload survives only with the repaired chunks of the
+        # validators that missed its batch during an earlier fault.
+        self.cluster.wait_until_repaired()
         indexes = self.choose_validators(len(self.cluster.indexes))
         lost_count, quorum = self.count_spare_validators() + 1, self.cluster.bounds.quorum
         self.cluster.stop_validators(indexes[:lost_count], SIGKILL)

@@ -1,4 +1,4 @@
-"""The claims about identity, returns and deadlines, from docs/iso20022.md and exceptions.md.
+"""The claims about identity, returns and deadlines in docs/integration/{iso20022,exceptions}.md.
 
 A check yields the violations of its docstring's claim. Which of the competing requests has made an
 entry follows from the payload that the streams delivered, and not from any answer.
@@ -152,9 +152,15 @@ def compute_status(record: IdentityRecord, request: Request) -> Reply:
     if entry.related_id:
         return Reply("AM05", original=describe_entry(record.follow_links(entry)))
     if owner := record.owners.get(entry.instruction.key):
-        values = [(item.message_type, item.creditor, item.amount) for item in (request, owner)]
+        message_type, references = owner.message_type, owner.references
+        if message_type == TRANSFER:
+            # A CSV or JSON transfer has no type to compare, and its id stands for both references.
+            message_type = request.message_type
+            references = dict.fromkeys(("EndToEndId", "TxId"), owner.end_to_end_id)
+        values = (message_type, owner.creditor, owner.amount)
         stated = {item for item in request.references.items() if item[1]}
-        if values[0] != values[1] or not stated <= owner.references.items():
+        has_values = (request.message_type, request.creditor, request.amount) == values
+        if not has_values or not stated <= references.items():
             return ABSENT
     return describe_entry(entry)
 

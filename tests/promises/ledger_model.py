@@ -1,4 +1,4 @@
-"""The ledger's rules, written from docs/ledger.md. Amounts are minor units."""
+"""The ledger's rules, written from docs/concepts/ledger.md. Amounts are minor units."""
 
 from collections import defaultdict
 from collections.abc import Collection

@@ -8,7 +8,6 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 
-from cluster_run import read_latest_height, wait_for_stream
 from ledger_model import OPERATOR
 from link_proxy import insert_proxy
 from message_checks import MessageRecord
@@ -17,6 +16,7 @@ from messages import PENDING, Answer, get_bic
 from processes import CLIENT_TIMEOUT_S, Cluster, Connector, raise_task_errors, wait_until
 from reader import Reader
 from record import ADDED_CURRENCY, Record, Stream
+from validator_run import read_latest_height, wait_for_stream
 
 ONE_WAY_DELAY_S = 0.015
 GENESIS_MEMBER_COUNT = 2

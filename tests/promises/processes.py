@@ -8,10 +8,12 @@ import select
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -56,6 +58,12 @@ def build_clock_environment(offset: str | Path) -> dict[str, str]:
     }
 
 
+def remove_faketime_files(pid: int) -> None:
+    """libfaketime leaves these, and a later `faketime` command with the same pid fails on them."""
+    for name in ("faketime_shm", "sem.faketime_sem"):
+        Path(f"/dev/shm/{name}_{pid}").unlink(missing_ok=True)
+
+
 def create_connection(url: str) -> http.client.HTTPConnection:
     return http.client.HTTPConnection(urlsplit(url).netloc, timeout=WAIT_TIMEOUT_S)
 
@@ -82,9 +90,7 @@ class Process:
         os.close(self.pidfd)
         if self.child:
             self.child.wait()
-            # libfaketime leaves these after SIGKILL.
-            for name in ("faketime_shm", "sem.faketime_sem"):
-                Path(f"/dev/shm/{name}_{self.pid}").unlink(missing_ok=True)
+            remove_faketime_files(self.pid)
 
 
 class Cluster:
@@ -103,20 +109,48 @@ class Cluster:
     def run_command(
         self, *arguments: object, environment: Mapping[str, str] | None = None
     ) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(
+        with subprocess.Popen(
             [str(self.program), *map(str, arguments), "--json"],
             env={**os.environ, **(environment or {})},
-            capture_output=True,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
             text=True,
-            timeout=2 * WAIT_TIMEOUT_S,
-            check=False,
-        )
+        ) as child:
+            try:
+                stdout, stderr = child.communicate(timeout=2 * WAIT_TIMEOUT_S)
+            finally:
+                child.kill()
+                remove_faketime_files(child.pid)
+        return subprocess.CompletedProcess(child.args, child.returncode, stdout, stderr)
 
     def run_client_command(
         self, member: int, *arguments: object, environment: Mapping[str, str] | None = None
     ) -> subprocess.CompletedProcess[str]:
         config = self.get_member_directory(member) / "client.toml"
         return self.run_command(*arguments, "--config", config, environment=environment)
+
+    def run_watch(self, member: int, *options: object) -> list[str]:
+        """Returns the lines of `pelham watch`. Its duration grows with the ledger, so the timeout
+        applies to each line."""
+        config = self.get_member_directory(member) / "client.toml"
+        command = [self.program, "watch", *options, "--config", config, "--json"]
+        with (
+            tempfile.NamedTemporaryFile(dir=self.directory) as output,
+            subprocess.Popen(
+                list(map(str, command)), stdout=output, stderr=subprocess.DEVNULL
+            ) as child,
+        ):
+            path = Path(output.name)
+
+            def has_progress(byte_count: int) -> bool:
+                return child.poll() is not None or path.stat().st_size > byte_count
+
+            try:
+                while child.poll() is None:
+                    wait_until(partial(has_progress, path.stat().st_size), f"{command} prints")
+            finally:
+                child.kill()
+            return path.read_text().splitlines()
 
     def start_cluster(self, *options: str) -> None:
         """Starts all validators with `pelham cluster start`. None may be running."""
@@ -184,7 +218,8 @@ class Cluster:
         def is_repaired(index: int) -> bool:
             return "\npelham_unrepaired_batches 0\n" in (self.fetch_status(index, "/metrics") or "")
 
-        wait_until(lambda: all(map(is_repaired, self.indexes)), "all chunks are repaired")
+        for index in self.indexes:
+            wait_until(partial(is_repaired, index), f"validator {index} has repaired all chunks")
 
     def configure_archive(self) -> None:
         """Gives all validators one directory as their archive, from their next start."""
@@ -196,9 +231,14 @@ class Cluster:
                 config.write(f'archive_url = "{self.archive_directory.as_uri()}"\n')
                 config.write(f"max_hot_bytes = {MAX_HOT_BYTES}\n")
 
-    def count_log_messages(self, message: str) -> int:
-        paths = self.directory.glob("members/*/validator.log")
-        return sum(path.read_text().count(message) for path in paths)
+    def count_log_messages(self, message: str, index: int) -> int:
+        return (self.get_member_directory(index) / "validator.log").read_text().count(message)
+
+    def wait_for_log_message(self, message: str, index: int, earlier_count: int) -> None:
+        wait_until(
+            lambda: self.count_log_messages(message, index) > earlier_count,
+            f"validator {index} logs {message!r}",
+        )
 
     def copy_data_directory(self, index: int) -> Path:
         """Copies the data directory of a stopped validator, and returns the copy's path."""

@@ -258,12 +258,9 @@ class Reader:
         """Reads as many transfers as `entries` has, with their payloads, from one validator."""
         stream = Stream(f"watch --validator {validator}", member)
         with tempfile.TemporaryDirectory(dir=self.cluster.directory) as directory:
-            result = self.run_read(
-                ReadOptions(validator, 0),
-                member,
-                *("watch", "--from", 1, "--count", len(entries), "--payload-directory", directory),
-            )
-            for line in result.stdout.splitlines():
+            options = ("--from", 1, "--count", len(entries), "--payload-directory", directory)
+            source = ("--validator", validator, "--timeout", CLIENT_TIMEOUT_S)
+            for line in self.cluster.run_watch(member, *options, *source):
                 entry = parse_entry(json.loads(line))
                 payload = Path(directory, f"{entry.height}-{entry.position}").read_bytes()
                 self.record_payload(member, entry.instruction.key, payload)

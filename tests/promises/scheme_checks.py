@@ -1,4 +1,4 @@
-"""The promises of docs/payments.md, as checks of a `SchemeRecord`. Each yields its violations."""
+"""Checks a `SchemeRecord` against docs/concepts/payments.md. Each check yields its violations."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -107,6 +107,8 @@ def check_payments_are_ordered(record: SchemeRecord) -> Iterator[str]:
     paid_amounts: Counter[PaymentKey] = Counter()
     transaction_ids = set()
     for row in list_settled_rows(record):
+        if row.key in record.indirect_orders:
+            continue
         if order := record.orders.get(row.key):
             paid_amounts[row.key] += row.amount
             if row.terms != (order.key, order.creditor, order.currency, order.amount):

@@ -24,6 +24,7 @@ from scheme_record import (
     Order,
     PaymentKey,
     Report,
+    Row,
     SchemeRecord,
     parse_row,
 )
@@ -111,6 +112,7 @@ class Banks:
     def submit_order(self, order: Order) -> None:
         options: JsonObject = {"mode": order.mode}
         options |= {"timeout_ms": order.timeout_ms} if order.timeout_ms else {}
+        options |= {"priority": "urgent"} if order.is_urgent else {}
         query = self.random.choice([{}, {"wait": "false"}, {"wait": "false"}])
         body: Body = build_request(order) | options
         path = f"/v1/transfers?{urlencode(query)}"
@@ -205,6 +207,7 @@ class Banks:
             mode,
             timeout_ms=None if mode == "immediate" else self.random.choice(TIMEOUTS_MS),
             transaction_id=self.random.choice([None, f"TX-{self.random.getrandbits(64)}"]),
+            is_urgent=mode == "queued" and self.random.random() < 0.3,
         )
         self.recent_orders.append(order)
         self.submit_order(order)
@@ -287,12 +290,16 @@ class Banks:
             page = json.loads(body)
             for value in page["transfers"]:
                 rows.append(row := parse_row(value))
-                if value["payload_length"] and not (is_complete and row.first_cursor):
-                    payload = base64.b64decode(value.get("payload_base64", ""))
-                    self.record.payloads += [(row.key, payload)] if row.is_payment else []
+                self.record_payload(row, value, is_complete=is_complete)
                 if row.outcome == "reserved" and row.creditor == member and "link" not in value:
                     self.schedule_answer(row.key, member, start_task)
             cursor = page["next_cursor"]
+
+    def record_payload(self, row: Row, value: JsonObject, *, is_complete: bool) -> None:
+        """A complete stream has an open payment's payload only in its first entry."""
+        if row.is_payment and value["payload_length"] and not (is_complete and row.first_cursor):
+            payload = base64.b64decode(value.get("payload_base64", ""))
+            self.record.payloads.append((row.key, payload))
 
     def schedule_answer(
         self, key: PaymentKey, member: int, start_task: Callable[[Callable[[], None]], object]

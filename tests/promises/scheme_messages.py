@@ -4,7 +4,7 @@ from xml.etree import ElementTree
 
 from messages import CREATION_TIMES, encode_agent, encode_document, get_bic
 from record import format_amount
-from scheme_record import UNPAID, Cursor, Order, parse_cursor
+from scheme_record import INDIRECT_CREDITOR, INDIRECT_DEBTOR, UNPAID, Cursor, Order, parse_cursor
 
 CREATION_TIME = f"<CreDtTm>{CREATION_TIMES[0]}</CreDtTm>"
 SETTLEMENT = "<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>"
@@ -18,16 +18,23 @@ def encode_amount(name: str, amount: int, currency: str) -> str:
     return f'<{name} Ccy="{currency}">{format_amount(amount, currency)}</{name}>'
 
 
-def encode_payment(order: Order) -> bytes:
+def encode_payment(order: Order, agents: str | None = None) -> bytes:
     transaction = (
         f"<CdtTrfTxInf><PmtId><EndToEndId>NOTPROVIDED</EndToEndId>"
         f"<TxId>{order.transaction_id}</TxId><UETR>{order.id}</UETR></PmtId>"
         + encode_amount("IntrBkSttlmAmt", order.amount, order.currency)
-        + f"{encode_agent('InstgAgt', order.debtor)}{encode_agent('InstdAgt', order.creditor)}"
-        "</CdtTrfTxInf>"
+        + encode_agent("InstgAgt", order.debtor)
+        + (agents or encode_agent("InstdAgt", order.creditor))
+        + "</CdtTrfTxInf>"
     )
     content = encode_header(order.id[:8], SETTLEMENT) + transaction
     return encode_document("pacs.008.001.08", "FIToFICstmrCdtTrf", content)
+
+
+def encode_indirect_payment(order: Order) -> bytes:
+    agents = (("DbtrAgt", INDIRECT_DEBTOR), ("CdtrAgt", INDIRECT_CREDITOR))
+    elements = [f"<{x}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{x}>" for x, bic in agents]
+    return encode_payment(order, "".join(elements))
 
 
 def encode_return(order: Order, amount: int) -> bytes:

@@ -8,6 +8,8 @@ from record import JsonObject, parse_amount
 
 PaymentKey = tuple[int, str]
 Cursor = tuple[int, int]
+# The index and the count.
+Partition = tuple[int, int]
 
 MEMBERS = range(4)
 # It has the control `acceptance`.
@@ -21,6 +23,12 @@ OUTFLOW_LIMIT = 45_000
 BILATERAL_LIMIT = 22_000
 BALANCE_FLOOR = 20_000
 WINDOW_MS = 4_000
+# Two banks of the directory. One has a limit, and the other moves between `SETTLING_MEMBERS`.
+INDIRECT_DEBTOR, INDIRECT_CREDITOR = "SAVEZZ00", "CREDZZ00"
+INDIRECT_DEBTOR_MEMBER = 0
+SETTLING_MEMBERS = (1, 3)
+INDIRECT_CURRENCY = "USD"
+INDIRECT_LIMIT = 10_000
 OPEN_OUTCOMES = ("reserved", "queued")
 # The outcome of a status report's RJCT, which does not name the ledger's outcome.
 UNPAID = "unpaid"
@@ -41,6 +49,7 @@ class Order:
     mode: str = "immediate"
     timeout_ms: int | None = None
     transaction_id: str | None = None
+    is_urgent: bool = False
 
     @property
     def key(self) -> PaymentKey:
@@ -74,6 +83,10 @@ class Row:
     deadline_ms: int | None
     first_cursor: Cursor | None
     is_payment: bool
+    # A connector omits it until it has read the first cut-over, so two reads can differ.
+    business_date: str | None = field(compare=False)
+    # The name and the value of the flag that a control sets.
+    control: tuple[str, bool] | None
 
     @property
     def terms(self) -> tuple[PaymentKey, int, str, int]:
@@ -113,6 +126,26 @@ class Verdict:
 
 
 @dataclass
+class PartitionStream:
+    """The rows of `partition` from `start`, and before `end` if the partition was split there."""
+
+    member: int
+    partition: Partition
+    start: Cursor = (0, 0)
+    end: Cursor | None = None
+    rows: list[Row] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class ObserverStatus:
+    """`polled_s` is the start of the request, less the staleness that the observer has stated."""
+
+    polled_s: float
+    height: int
+    faulty_validators: list[int]
+
+
+@dataclass
 class SchemeRecord:
     """Threads only add to the collections. `rows` is the whole ledger, read after the load."""
 
@@ -133,6 +166,17 @@ class SchemeRecord:
     loosening_statuses: list[int] = field(default_factory=list)
     rows: list[Row] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
+    cutover_height: int = 0
+    day_end_ms: int = 0
+    # Only a full run fills the remaining fields. An indirect order names no member as its creditor.
+    indirect_orders: dict[PaymentKey, Order] = field(default_factory=dict)
+    indirect_reports: list[Report] = field(default_factory=list)
+    # The ids of the controls that an administrator was asked to approve.
+    approved_ids: set[str] = field(default_factory=set)
+    partition_streams: list[PartitionStream] = field(default_factory=list)
+    observer_stream: list[Row] = field(default_factory=list)
+    observer_blocks: list[tuple[int, list[Row]]] = field(default_factory=list)
+    observer_statuses: list[ObserverStatus] = field(default_factory=list)
 
     def index_first_rows(self) -> dict[PaymentKey, Row]:
         return {row.key: row for row in self.rows if row.is_payment and not row.first_cursor}
@@ -150,6 +194,13 @@ def parse_cursor(text: str) -> Cursor:
     return (int(height), int(position))
 
 
+def parse_flag(control: JsonObject) -> tuple[str, bool] | None:
+    for name, field_name in (("freeze", "is_frozen"), ("sign_off", "is_signed_off")):
+        if name in control:
+            return (name, control[name][field_name])
+    return None
+
+
 def parse_row(value: JsonObject) -> Row:
     is_other = "event" in value or value["outcome"] in ("recorded", "applied", "delivered")
     return Row(
@@ -163,4 +214,6 @@ def parse_row(value: JsonObject) -> Row:
         deadline_ms=parse_time_ms(value["deadline"]) if "deadline" in value else None,
         first_cursor=parse_cursor(value["first_entry"]) if "first_entry" in value else None,
         is_payment=not is_other,
+        business_date=value.get("business_date"),
+        control=parse_flag(value.get("control", {})),
     )

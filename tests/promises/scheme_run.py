@@ -12,9 +12,12 @@ from functools import partial
 
 import verify_receipt
 
-from cluster_run import audit_data_directories, read_latest_height, report_storage_coverage
-from faults import FaultInjector
 from ledger_model import OPERATOR
+from link_faults import LinkFaultInjector
+from link_proxy import Links, insert_proxy
+from observer import Observer
+from operations_checks import list_observed_rows, list_partition_rows
+from operations_load import Operations
 from processes import Cluster, Connector, raise_task_errors, wait_until
 from reader import Reader, list_statement_cursors
 from record import CURRENCY_EXPONENTS, JsonObject, Record, parse_amount
@@ -38,13 +41,16 @@ from scheme_record import (
     Verdict,
     parse_row,
 )
+from validator_run import audit_data_directories, read_latest_height, report_storage_coverage
 
 # `pelham cluster start` funds this in each currency, in major units.
 GENESIS_BALANCE = 10**9
 # Low enough that payments wait in the queue.
 OPENING_BALANCE = 120_000
 REMOVED_MEMBER = 5
+PARTITIONED_MEMBERS = (0, 1)
 LOAD_THREAD_COUNT = 8
+MAX_TASK_COUNT = 32
 ANSWER_THREAD_COUNT = 16
 FIRST_DAY_DURATION = timedelta(seconds=20)
 ACCEPTANCE_TIMEOUT_MS = 4_000
@@ -55,11 +61,14 @@ def record_scheme_run(cluster: Cluster, seed: int, *, is_short: bool) -> SchemeR
     with ExitStack() as cleanup:
         cleanup.callback(cluster.stop_cluster)
         cluster.start_cluster()
-        if not is_short:
-            cluster.stop_validators(cluster.indexes, signal.SIGTERM)
+        genesis = json.loads((cluster.directory / "genesis.json").read_bytes())
+        if is_short:
+            # No proxy reads these links, and the short run has no fault that changes them.
+            run = SchemeRun(cluster, genesis, Links(len(cluster.indexes), 0), cleanup, seed)
+        else:
             cluster.configure_archive()
-            cluster.start_cluster()
-        run = SchemeRun(cluster, cleanup, seed)
+            links = cleanup.enter_context(insert_proxy(cluster, genesis, 0, has_mesh=True))
+            run = FullSchemeRun(cluster, genesis, links, cleanup, seed)
         run.configure_accounts()
         run.start_load()
         end_payments = run.open_long_payments()
@@ -73,9 +82,11 @@ def record_scheme_run(cluster: Cluster, seed: int, *, is_short: bool) -> SchemeR
     return run.banks.record
 
 
-class SchemeRun(FaultInjector):
-    def __init__(self, cluster: Cluster, cleanup: ExitStack, seed: int) -> None:
-        self.pool = cleanup.enter_context(ThreadPoolExecutor(LOAD_THREAD_COUNT + 10))
+class SchemeRun(LinkFaultInjector):
+    def __init__(
+        self, cluster: Cluster, genesis: JsonObject, links: Links, cleanup: ExitStack, seed: int
+    ) -> None:
+        self.pool = cleanup.enter_context(ThreadPoolExecutor(MAX_TASK_COUNT))
         self.answer_pool = ThreadPoolExecutor(ANSWER_THREAD_COUNT)
         cleanup.callback(self.answer_pool.shutdown, cancel_futures=True)
         self.banks = Banks(cluster, SchemeRecord(), seed)
@@ -83,8 +94,7 @@ class SchemeRun(FaultInjector):
             self.banks.connectors.setdefault(member, []).append(item := Connector(cluster, member))
             cleanup.callback(item.kill_process)
         connectors = [item for member in MEMBERS for item in self.banks.connectors[member]]
-        genesis = json.loads((cluster.directory / "genesis.json").read_bytes())
-        super().__init__(Reader(cluster, connectors, Record(genesis)), seed)
+        super().__init__(Reader(cluster, connectors, Record(genesis)), seed, links)
         self.load_stop_event, self.stream_stop_event = threading.Event(), threading.Event()
         cleanup.callback(self.load_stop_event.set)
         cleanup.callback(self.stream_stop_event.set)
@@ -140,7 +150,9 @@ class SchemeRun(FaultInjector):
         timeout = ("--timeout-ms", ACCEPTANCE_TIMEOUT_MS)
         self.run_change(ACCEPTING_MEMBER, "control", "acceptance", *timeout)
         self.day_end = datetime.now(UTC).replace(microsecond=0) + FIRST_DAY_DURATION
-        self.run_change(OPERATOR, "cutover", "set", "--end", self.day_end.isoformat())
+        result = self.run_change(OPERATOR, "cutover", "set", "--end", self.day_end.isoformat())
+        self.banks.record.cutover_height = result["height"]
+        self.banks.record.day_end_ms = round(self.day_end.timestamp() * 1000)
 
     def start_load(self) -> None:
         def start_task(task: Callable[[], None]) -> None:
@@ -253,16 +265,19 @@ class SchemeRun(FaultInjector):
         with ThreadPoolExecutor(4) as pool:
             blocks = pool.map(partial(self.fetch_json, 0), paths)
             record.rows = [parse_row(value) for block in blocks for value in block["transfers"]]
-        for key, rows in record.streams.items():
-            count = len(list_stream_rows(record, *key))
-            wait_until(partial(self.has_rows, rows, count), f"the stream {key} has {count} rows")
+        self.wait_for_streams()
         record.statements = [self.read_statement(member) for member in [*MEMBERS, OPERATOR]]
         self.stream_stop_event.set()
         for task in self.other_tasks:
             task.result()
         audit_data_directories(self.cluster, self.record)
-        record.errors = self.record.errors
+        record.errors += self.record.errors
         report_storage_coverage(self.cluster)
+
+    def wait_for_streams(self) -> None:
+        for key, rows in self.banks.record.streams.items():
+            count = len(list_stream_rows(self.banks.record, *key))
+            wait_until(partial(self.has_rows, rows, count), f"the stream {key} has {count} rows")
 
     def has_rows(self, rows: list[Row], count: int) -> bool:
         raise_task_errors(self.other_tasks)
@@ -284,3 +299,54 @@ class SchemeRun(FaultInjector):
         }
         cursors = list_statement_cursors(statement)
         return DayStatement(member, range(heights[0] + 1, heights[-1] + 1), cursors, totals)
+
+
+class FullSchemeRun(SchemeRun):
+    """Adds the load of `Operations` and an observer."""
+
+    def __init__(
+        self, cluster: Cluster, genesis: JsonObject, links: Links, cleanup: ExitStack, seed: int
+    ) -> None:
+        super().__init__(cluster, genesis, links, cleanup, seed)
+        self.operations = Operations(self.banks)
+        self.observer = Observer(cluster, genesis, self.banks.record)
+        cleanup.callback(self.observer.kill_processes)
+
+    def list_faults(self, *, is_short: bool) -> list[Callable[[], None]]:
+        faults = super().list_faults(is_short=is_short)
+        faults += 2 * [self.observer.kill_observer, self.observer.wipe_observer]
+        faults += [self.damage_observer]
+        self.random.shuffle(faults)
+        return faults
+
+    def damage_observer(self) -> None:
+        self.observer.stop_command("observer", signal.SIGTERM)
+        self.flip_bits(self.observer.directory, "records")
+        self.observer.start_observer()
+
+    def wait_for_progress(self) -> None:
+        super().wait_for_progress()
+        self.observer.wait_until_ready()
+
+    def start_load(self) -> None:
+        self.operations.configure_network()
+        self.observer.start_observer()
+        self.observer.wait_until_ready()
+        self.observer.start_watch()
+        super().start_load()
+        loads = self.operations.list_loads()
+        loads.append(partial(self.observer.run_reads, self.random.getrandbits(32)))
+        for run_load in loads:
+            self.load_tasks.append(self.pool.submit(run_load, self.load_stop_event))
+        for member in PARTITIONED_MEMBERS:
+            arguments = (member, self.stream_stop_event)
+            self.other_tasks.append(self.pool.submit(self.operations.follow_partitions, *arguments))
+
+    def wait_for_streams(self) -> None:
+        super().wait_for_streams()
+        record = self.banks.record
+        for stream in record.partition_streams:
+            count = len(list_partition_rows(record, stream))
+            description = f"partition {stream.partition} has {count} rows"
+            wait_until(partial(self.has_rows, stream.rows, count), description)
+        self.observer.finish_record(len(list_observed_rows(record)))

@@ -15,6 +15,7 @@ use crate::{
     ArchiveBackend, ArchiveOwner,
     backend::{ArchiveResult, create_damage_error},
     catalog::Catalog,
+    lost_segments::LostSegments,
     object::{
         BLOCK_BYTES, Block, ENCODED_BLOCK_BYTES, PART_BLOCK_COUNT, PROBE_NAME, SegmentObjects,
     },
@@ -38,6 +39,8 @@ pub struct BlockReader {
     failed_reads: Mutex<BTreeMap<(String, u64), Option<ArchiveFailure>>>,
     /// The first blocks of the reads that have failed without finding damage.
     unavailable_blocks: Mutex<BTreeSet<BlockAddress>>,
+    /// Any failed read of one of them counts as damage.
+    pub lost_segments: Mutex<LostSegments>,
     read_ahead: Mutex<ReadAhead>,
     /// By series id, the number of blocks in the segment that was read last.
     segment_blocks: Mutex<BTreeMap<u64, u64>>,
@@ -64,6 +67,7 @@ impl BlockReader {
             cache,
             failed_reads,
             unavailable_blocks,
+            lost_segments: Mutex::default(),
             read_ahead,
             segment_blocks,
         }
@@ -145,12 +149,10 @@ impl BlockReader {
         }
     }
 
-    /// Returns the names of the files in which reads have found damage since the last call.
-    pub fn take_failed_files(&self) -> Vec<String> {
-        let failed_reads = std::mem::take(&mut *self.failed_reads.lock());
-        let mut names = Vec::from_iter(failed_reads.into_keys().map(|(name, _)| name));
-        names.dedup();
-        names
+    /// Returns the file name and the part of each object in which reads have found damage since the
+    /// last call.
+    pub fn take_failed_objects(&self) -> Vec<(String, u64)> {
+        std::mem::take(&mut *self.failed_reads.lock()).into_keys().collect()
     }
 
     /// Returns the first blocks of the reads that have failed without finding damage since the last call.
@@ -158,7 +160,7 @@ impl BlockReader {
         std::mem::take(&mut self.unavailable_blocks.lock())
     }
 
-    /// Until the next [`Self::take_failed_files`], treats the objects of `blocks` like absent ones.
+    /// Until the next [`Self::take_failed_objects`], treats the objects of `blocks` like absent ones.
     pub fn skip_objects(&self, blocks: BTreeSet<BlockAddress>) {
         for (name, index) in blocks {
             let failure = create_damage_error(&name, "its download fails repeatedly");
@@ -180,7 +182,20 @@ impl BlockReader {
         let needed = Extent { segment_index: objects.index, blocks: indices.clone() };
         let segment_blocks = self.segment_blocks.lock().get(&series_id).copied().unwrap_or(0);
         let extents = self.read_ahead.lock().plan_extents(series_id, needed, segment_blocks);
-        let bytes = self.confirm_damage(|| self.fetch_extents(objects, &extents));
+        let bytes =
+            self.confirm_damage(|| self.fetch_extents(objects, &extents)).map_err(|failure| {
+                match self
+                    .lost_segments
+                    .lock()
+                    .get_loss(objects)
+                    .filter(|_| !matches!(failure, ArchiveFailure::Damaged { .. }))
+                {
+                    Some(_) => {
+                        create_damage_error(&objects.get_key(object.1), &failure.to_string())
+                    }
+                    None => failure,
+                }
+            });
         let is_damage = |x: &ArchiveFailure| matches!(x, ArchiveFailure::Damaged { .. });
         let absence = bytes.clone().err().filter(is_damage);
         bytes.and_then(|bytes| objects.decode_blocks(indices.clone(), &bytes)).inspect_err(

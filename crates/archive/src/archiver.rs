@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 use bytes::Bytes;
 use pelham_execution::{
     CHUNK_LOG_NAMES, ID_CHAIN_NAME, INDEX_NAME, SealedCounts, Store, StoreError,
-    find_history_damage,
 };
 use pelham_storage::{
     Access, ArchiveFailure, File, FileSystem, IoContext, Log, PAGE_BYTES, Result, SegmentedFile,
     Series, StorageError,
 };
+use twox_hash::XxHash3_64;
 
 use crate::{
     ArchivedFileSystem, MountCheck,
@@ -19,16 +19,47 @@ use crate::{
     concurrency::map_concurrently,
     generations::LogGeneration,
     object::{PART_BYTES, SegmentObjects, count_parts},
-    pinned_file::PinnedFile,
 };
 
 const RESERVE_NAME: &str = "archive.reserve";
 const RESERVE_BYTES: usize = 64 << 10;
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
-const MAX_VERIFICATION_ATTEMPT_COUNT: u32 = 3;
+const MAX_VERIFICATION_ATTEMPT_COUNT: usize = 3;
 
 /// The disk space of each file.
 type FileSizes = BTreeMap<String, u64>;
+
+/// Identifies the bytes of one read of a whole segment.
+#[derive(PartialEq, Eq)]
+struct ContentHash {
+    length_bytes: u64,
+    part_hashes: Vec<u64>,
+}
+
+/// Calls `visit` with the index and the bytes of each part of the segment `file`, and with its length. If
+/// `is_damaged`, zeros replace the pages that the disk cannot read.
+fn read_parts(
+    name: &str,
+    file: &dyn File,
+    is_damaged: bool,
+    mut visit: impl FnMut(u64, &[u8], u64) -> Result<()>,
+) -> Result<ContentHash> {
+    let (length_bytes, mut part_hashes) = (file.get_length().for_file(name)?, Vec::new());
+    for part in 0..count_parts(length_bytes) {
+        let mut data = vec![0; (length_bytes - part * PART_BYTES).min(PART_BYTES) as usize];
+        let step_bytes = if is_damaged { PAGE_BYTES } else { PART_BYTES as usize };
+        let offsets = (part * PART_BYTES..).step_by(step_bytes);
+        for (bytes, offset) in data.chunks_mut(step_bytes).zip(offsets) {
+            match file.read_exact_at(bytes, offset).for_file(name) {
+                Err(error) if is_damaged && error.get_unreadable_file().is_some() => {}
+                result => result?,
+            }
+        }
+        part_hashes.push(XxHash3_64::oneshot(&data));
+        visit(part, &data, length_bytes)?;
+    }
+    Ok(ContentHash { length_bytes, part_hashes })
+}
 
 /// Returns the size of log segments that lets a directory stay under `max_hot_bytes`.
 pub fn choose_segment_bytes(max_hot_bytes: u64) -> u32 {
@@ -38,6 +69,11 @@ pub fn choose_segment_bytes(max_hot_bytes: u64) -> u32 {
 /// Returns the disk space of a data directory without its ID index and its ID chain.
 pub fn measure_hot_bytes(file_system: &ArchivedFileSystem) -> Result<u64> {
     Ok(measure_files(&*file_system.local)?.values().sum())
+}
+
+/// Returns the disk space of the ID index and the ID chain, which never move to the archive.
+pub fn measure_id_bytes(file_system: &ArchivedFileSystem) -> Result<u64> {
+    Ok(measure_selected_files(&*file_system.local, is_id_file)?.values().sum())
 }
 
 /// Creates the file whose removal makes room for the catalog on a full disk, unless it exists.
@@ -57,11 +93,22 @@ fn is_log(series: &Series) -> bool {
     *series == Series::from_log_name(&series.name)
 }
 
+fn is_id_file(name: &str) -> bool {
+    name.starts_with(INDEX_NAME) || name.starts_with(ID_CHAIN_NAME)
+}
+
+/// Omits the files of the IDs.
 fn measure_files(local: &dyn FileSystem) -> Result<FileSizes> {
+    measure_selected_files(local, |name| !is_id_file(name))
+}
+
+fn measure_selected_files(
+    local: &dyn FileSystem,
+    is_selected: impl Fn(&str) -> bool,
+) -> Result<FileSizes> {
     let mut sizes = FileSizes::new();
     let names = local.list_files().for_file("the data directory")?;
-    let holds_ids = |name: &str| name.starts_with(INDEX_NAME) || name.starts_with(ID_CHAIN_NAME);
-    for name in names.into_iter().filter(|name| !holds_ids(name)) {
+    for name in names.into_iter().filter(|name| is_selected(name)) {
         match local.open_file(&name, Access::Buffered).and_then(|file| file.get_allocated_bytes()) {
             Ok(size_bytes) => _ = sizes.insert(name, size_bytes),
             // A temporary file that has just been renamed, or a file of another user.
@@ -169,7 +216,7 @@ impl Archiver {
 
     /// Calls [`Self::free_space`] for the open `store`.
     pub fn free_store_space(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
-        let result = self.free_space(&store.count_sealed_segments()?);
+        let result = self.move_oldest_segments(&store.count_sealed_segments()?, Some(store));
         _ = self.file_system.report_damage(store);
         if !matches!(result, Ok(false)) {
             store.close_segments();
@@ -183,9 +230,18 @@ impl Archiver {
     /// The segments are the oldest of the series that has the most sealed data. So the small files
     /// that locate a transfer stay local for the longest time.
     pub fn free_space(&mut self, sealed_counts: &SealedCounts) -> Result<bool> {
+        self.move_oldest_segments(sealed_counts, None)
+    }
+
+    /// Only an open `store` can verify a segment of the history. Without one it becomes suspect.
+    fn move_oldest_segments(
+        &mut self,
+        sealed_counts: &SealedCounts,
+        store: Option<&Store>,
+    ) -> Result<bool> {
         let (sizes, catalog) =
             (measure_files(&*self.file_system.local)?, self.file_system.get_catalog());
-        if self.remove_leftover(&sizes, sealed_counts)? {
+        if self.remove_leftover(&sizes, sealed_counts, store)? {
             return Ok(true);
         }
         let candidates = sealed_counts.iter().filter_map(|(series, sealed_count)| {
@@ -205,14 +261,23 @@ impl Archiver {
         let excess_bytes = sizes.values().sum::<u64>().saturating_sub(self.target_bytes);
         let excess_count = excess_bytes / (sealed_bytes / indexes.len() as u64).max(1);
         let count = (excess_count + 1).min(self.max_upload_count.into()) as u32;
-        self.move_sealed_segments(series, indexes.start..indexes.end.min(indexes.start + count))?;
+        self.move_sealed_segments(
+            series,
+            indexes.start..indexes.end.min(indexes.start + count),
+            store,
+        )?;
         Ok(true)
     }
 
     /// Moves the segments `indexes`, which must be sealed and the first local ones of `series`.
-    pub fn move_sealed_segments(&mut self, series: &Series, indexes: Range<u32>) -> Result<()> {
+    pub fn move_sealed_segments(
+        &mut self,
+        series: &Series,
+        indexes: Range<u32>,
+        store: Option<&Store>,
+    ) -> Result<()> {
         self.check_archive()?;
-        self.archive_segments(series, indexes.clone())?;
+        self.archive_segments(series, indexes.clone(), store)?;
         self.remove_local_files(&Vec::from_iter(indexes.map(|index| series.get_file_name(index))))?;
         // The first move changes the probe's key.
         self.check_archive()
@@ -220,7 +285,12 @@ impl Archiver {
 
     /// Removes a file that the catalog already lists, as after a crash. It is verified again,
     /// because it may also come from a backup that was copied over the directory.
-    fn remove_leftover(&self, sizes: &FileSizes, sealed_counts: &SealedCounts) -> Result<bool> {
+    fn remove_leftover(
+        &self,
+        sizes: &FileSizes,
+        sealed_counts: &SealedCounts,
+        store: Option<&Store>,
+    ) -> Result<bool> {
         let catalog = self.file_system.get_catalog();
         let Some((entry, index)) = sizes.keys().find_map(|name| catalog.find_segment(name)) else {
             return Ok(false);
@@ -230,14 +300,19 @@ impl Archiver {
         }
         let objects = self.file_system.locate_segment(entry, index);
         self.check_archive()?;
-        let (_, damage) = self.verify_and_upload(&objects)?;
+        let (_, damage) = self.verify_and_upload(&objects, store)?;
         self.file_system.update_catalog(|catalog| catalog.unreported_damage.extend(damage));
         self.remove_local_files(&[objects.file_name])?;
         Ok(true)
     }
 
     /// Adds the segments `indexes` to the catalog, either all or none.
-    fn archive_segments(&mut self, series: &Series, indexes: Range<u32>) -> Result<()> {
+    fn archive_segments(
+        &mut self,
+        series: &Series,
+        indexes: Range<u32>,
+        store: Option<&Store>,
+    ) -> Result<()> {
         let index = indexes.start;
         let (file_system, catalog) = (self.file_system.clone(), self.file_system.get_catalog());
         let generation = *self.new_generations.entry(series.name.clone()).or_insert_with(|| {
@@ -245,12 +320,10 @@ impl Archiver {
             entry.map_or_else(|| file_system.generate_salt(), |entry| entry.get_generation(index))
         });
         let upload_segment = |index| {
-            self.verify_and_upload(&SegmentObjects::new(
-                file_system.owner,
-                series,
-                generation,
-                index,
-            ))
+            self.verify_and_upload(
+                &SegmentObjects::new(file_system.owner, series, generation, index),
+                store,
+            )
         };
         let uploads = map_concurrently(indexes, upload_segment).inspect_err(|error| {
             if matches!(error, StorageError::Archive(ArchiveFailure::Damaged { .. })) {
@@ -278,101 +351,74 @@ impl Archiver {
         Ok(())
     }
 
-    /// Uploads a segment, and returns its length. It also returns its damage, unless the uploaded
-    /// bytes have passed the verification. A damaged segment moves all the same, because its other
-    /// records may hold the only copies of some chunks.
-    fn verify_and_upload(&self, objects: &SegmentObjects) -> Result<(u64, Option<Damage>)> {
-        let name = &objects.file_name;
-        let describe_damage = |error: StorageError| match error.get_unreadable_file() {
-            Some(file_name) => Damage { file_name: file_name.into(), reason: error.to_string() },
-            None => {
-                let reason = format!("{name} has moved to the archive unverified: {error}");
-                Damage { file_name: name.clone(), reason }
-            }
-        };
-        let access = if is_log(&objects.series) { Access::Direct } else { Access::Buffered };
-        let file = match self.file_system.local.open_file(name, access).for_file(name) {
+    /// Uploads a segment, and returns its length. It also returns its damage, unless it has passed
+    /// the verification. A damaged segment moves all the same, because its other records may hold
+    /// the only copies of some chunks.
+    fn verify_and_upload(
+        &self,
+        objects: &SegmentObjects,
+        store: Option<&Store>,
+    ) -> Result<(u64, Option<Damage>)> {
+        let (SegmentObjects { series, index, file_name: name, .. }, local) =
+            (objects, &self.file_system.local);
+        let describe_damage = |reason: String| Damage { file_name: name.clone(), reason };
+        let access = if is_log(series) { Access::Direct } else { Access::Buffered };
+        let file = match local.open_file(name, access).for_file(name) {
             // A missing segment is listed without objects, so that the later ones can move.
             Err(error @ StorageError::Damaged { .. }) => {
-                return Ok((0, Some(describe_damage(error))));
+                return Ok((0, Some(describe_damage(error.to_string()))));
             }
             result => result?,
         };
-        let pinned = Arc::new(PinnedFile::new(file.clone()).for_file(name)?);
-        let view = self.file_system.create_verification_view(name, pinned.clone());
-        let error = match self.verify_segment(view, objects)? {
-            Some(error) => error,
-            None => match self.upload_segment(objects, &*pinned, false) {
-                Err(error) if error.get_unreadable_file() == Some(name) => error,
-                result => return Ok((result?, None)),
-            },
-        };
-        Ok((self.upload_segment(objects, &*file, true)?, Some(describe_damage(error))))
-    }
-
-    /// Returns the error with which the verification of a local segment of `view` has failed, if it
-    /// has. After the outer error the segment must not move.
-    fn verify_segment(
-        &self,
-        view: Arc<dyn FileSystem>,
-        objects: &SegmentObjects,
-    ) -> Result<Option<StorageError>> {
-        let SegmentObjects { series, index, file_name, .. } = objects;
-        let result = match is_log(series) {
-            true => Log::verify_segment(view.clone(), &series.name, *index),
-            false => SegmentedFile::verify_segment(view.clone(), &series.name, *index),
-        };
-        match result {
-            Err(error) if error.get_unreadable_file() == Some(file_name) => Ok(Some(error)),
-            Ok(()) if !is_log(series) => self.verify_heights(view, &series.name, *index),
-            result => result.map(|()| None),
-        }
-    }
-
-    /// Calls [`find_history_damage`], and repeats it after a failed read of the archive. The attempts
-    /// are limited, because segments must move even if an object stays unreadable.
-    fn verify_heights(
-        &self,
-        view: Arc<dyn FileSystem>,
-        name: &str,
-        index: u32,
-    ) -> Result<Option<StorageError>> {
-        let mut attempt_count = 0;
-        loop {
-            attempt_count += 1;
-            match find_history_damage(view.clone(), name, index) {
-                Err(error @ StorageError::Archive(_))
-                    if !error.is_damage() && attempt_count < MAX_VERIFICATION_ATTEMPT_COUNT =>
-                {
-                    self.file_system.reader.get_backend()?.wait_for_retry();
-                }
-                result => return Ok(result.unwrap_or_else(Some)),
+        // The verification reads between this read and the upload, so equal hashes cover it too.
+        let initial_hash = read_parts(name, &*file, false, |_, _, _| Ok(()));
+        let result = initial_hash.and_then(|hash| {
+            match is_log(series) {
+                true => Log::verify_segment(local.clone(), &series.name, *index)?,
+                false => SegmentedFile::verify_segment(local.clone(), &series.name, *index)?,
+            }
+            Ok(hash)
+        });
+        let is_verified = result.is_ok() && (is_log(series) || self.verify_heights(name, store)?);
+        match result.and_then(|hash| Ok((hash, self.upload_segment(objects, &*file, false)?))) {
+            Err(error) if error.get_unreadable_file() == Some(name) => Ok((
+                self.upload_segment(objects, &*file, true)?.length_bytes,
+                Some(describe_damage(error.to_string())),
+            )),
+            result => {
+                let (initial, uploaded) = result?;
+                let reason = (!is_verified || initial != uploaded)
+                    .then(|| format!("{name} has moved to the archive unverified"));
+                Ok((uploaded.length_bytes, reason.map(describe_damage)))
             }
         }
     }
 
-    /// Writes and compares every part of `file`, and returns its length. If `is_damaged`, zeros
-    /// replace the pages that the disk cannot read.
+    /// Returns whether `store` has read the heights of its history's segment `name`, and has durably
+    /// reported any damage. The attempts are limited, because segments must move even if an object
+    /// stays unreadable.
+    fn verify_heights(&self, name: &str, store: Option<&Store>) -> Result<bool> {
+        for store in store.into_iter().cycle().take(MAX_VERIFICATION_ATTEMPT_COUNT) {
+            if store.verify_history_segment(name).is_ok() {
+                return Ok(store.damage.save_report().is_ok());
+            }
+            self.file_system.reader.get_backend()?.wait_for_retry();
+        }
+        Ok(false)
+    }
+
+    /// Writes and compares every part that [`read_parts`] yields.
     fn upload_segment(
         &self,
         objects: &SegmentObjects,
         file: &dyn File,
         is_damaged: bool,
-    ) -> Result<u64> {
+    ) -> Result<ContentHash> {
         let (name, backend) = (&objects.file_name, self.file_system.reader.get_backend()?);
-        let (length_bytes, mut result) = (file.get_length().for_file(name)?, Ok(()));
-        for part in 0..count_parts(length_bytes) {
-            let mut data = vec![0; (length_bytes - part * PART_BYTES).min(PART_BYTES) as usize];
-            let step_bytes = if is_damaged { PAGE_BYTES } else { PART_BYTES as usize };
-            let offsets = (part * PART_BYTES..).step_by(step_bytes);
-            for (bytes, offset) in data.chunks_mut(step_bytes).zip(offsets) {
-                match file.read_exact_at(bytes, offset).for_file(name) {
-                    Err(error) if is_damaged && error.get_unreadable_file().is_some() => {}
-                    result => result?,
-                }
-            }
+        let mut result = Ok(());
+        let hash = read_parts(name, file, is_damaged, |part, data, length_bytes| {
             let (key, object) =
-                (objects.get_key(part), objects.encode_part(part, &data, length_bytes));
+                (objects.get_key(part), objects.encode_part(part, data, length_bytes));
             backend.create_object(&key, object.clone())?;
             match read_new_object(backend, &key)? {
                 Ok(stored) if stored == object => {}
@@ -383,8 +429,9 @@ impl Archiver {
                 // The later parts are written first, so that one retry finds them all.
                 Err(delay) => result = Err(delay),
             }
-        }
-        Ok(result.map(|()| length_bytes)?)
+            Ok(())
+        })?;
+        Ok(result.map(|()| hash)?)
     }
 
     fn remove_local_files(&self, names: &[String]) -> Result<()> {

@@ -18,7 +18,7 @@ pub struct Catalog {
 /// Why a segment has moved without passing its verification.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Damage {
-    /// The unreadable file, or else the segment.
+    /// The segment.
     pub file_name: String,
     pub reason: String,
 }

@@ -264,13 +264,13 @@ impl ChunkImporter {
         indexes: Range<u32>,
     ) -> Result<(), StoreError> {
         let results = map_concurrently(indexes.clone(), |index| self.import_segment(log, index));
-        let failed_names = self.reader.take_failed_files();
+        let failed_objects = self.reader.take_failed_objects();
         let series = Series::from_log_name(&log.log_name);
         let progress = self.progress.entry(log.clone()).or_default();
         for (index, is_readable) in indexes.zip(results?) {
             // A record that refers to a damaged or absent previous segment has been skipped.
             let previous_name = series.get_file_name(index.saturating_sub(1));
-            if is_readable && !failed_names.contains(&previous_name) {
+            if is_readable && !failed_objects.iter().any(|(name, _)| *name == previous_name) {
                 progress.imported_indexes.insert(index..index + 1);
                 progress.first_failed_passes.remove(&index);
             } else {
@@ -324,7 +324,12 @@ impl ChunkImporter {
                 .map_err(StoreError::from)
                 .and_then(|(reader, start)| {
                     let repair = self.store.get_chunk_repair();
-                    repair.import_chunks(&log.log_name, &reader, start, self.last_height)
+                    repair.import_chunks(
+                        &log.log_name,
+                        &reader,
+                        start..reader.get_synced_position(),
+                        self.last_height,
+                    )
                 });
         let error = match result {
             Ok(batch_count) => {

@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use pelham_execution::Store;
-use pelham_storage::{Access, File, FileSystem, IoContext, ReadOnlyFileSystem, Result, Series};
+use pelham_storage::{Access, File, FileSystem, IoContext, Result, Series};
 
 use crate::{
     ArchiveBackend, ArchiveOwner,
@@ -21,7 +21,7 @@ use crate::{
 
 /// A [`FileSystem`] that also opens archived segments. It lists only local files.
 ///
-/// A series ends when its format file is removed or renamed. The catalog then forgets it, so that a
+/// A series ends when its format file and the copy of that are removed or renamed. The catalog then forgets it, so that a
 /// new series of the same name never reads the old one's objects.
 #[derive(Debug)]
 pub struct ArchivedFileSystem {
@@ -32,8 +32,6 @@ pub struct ArchivedFileSystem {
     /// Whether the files hold `catalog`. The lock also serializes updates.
     is_catalog_saved: Mutex<bool>,
     is_following: AtomicBool,
-    /// In the view of a verification: the name of the segment, and the handle that its upload reads.
-    pinned_segment: Option<(String, Arc<dyn File>)>,
 }
 
 impl ArchivedFileSystem {
@@ -52,7 +50,6 @@ impl ArchivedFileSystem {
             catalog,
             is_catalog_saved: Mutex::new(is_saved),
             is_following: AtomicBool::new(false),
-            pinned_segment: None,
         };
         file_system.forget_ended_series().for_file("archive.catalog")?;
         Ok(Arc::new(file_system))
@@ -68,12 +65,11 @@ impl ArchivedFileSystem {
         self.get_catalog().entries.iter().map(|entry| entry.archived_bytes).sum()
     }
 
-    /// Durably reports to `store` the damage that the moves have found. A segment that a pass has
-    /// covered is reported again, because only its first damaged record is known.
+    /// Durably reports to `store` the damage that the moves have found.
     pub fn report_damage(&self, store: &Store) -> Result<()> {
         let catalog = self.get_catalog();
         for Damage { file_name, reason } in &catalog.unreported_damage {
-            store.damage.report_file(file_name, reason);
+            store.report_segment(file_name, true, reason);
         }
         if !catalog.unreported_damage.is_empty() {
             store.damage.save_report()?;
@@ -82,24 +78,6 @@ impl ArchivedFileSystem {
             });
         }
         self.save_catalog()
-    }
-
-    /// Returns a view in which `name` is `file`, and whose reads neither use nor change this one's
-    /// cache and read-ahead.
-    pub(crate) fn create_verification_view(
-        &self,
-        name: &str,
-        file: Arc<dyn File>,
-    ) -> Arc<dyn FileSystem> {
-        Arc::new(ReadOnlyFileSystem::new(Arc::new(Self {
-            local: self.local.clone(),
-            reader: Arc::new(self.reader.create_isolated_reader()),
-            owner: self.owner,
-            catalog: self.catalog.clone(),
-            is_catalog_saved: Mutex::new(true),
-            is_following: AtomicBool::new(false),
-            pinned_segment: Some((name.into(), file)),
-        })))
     }
 
     pub(crate) fn get_catalog(&self) -> Arc<Catalog> {
@@ -138,7 +116,7 @@ impl ArchivedFileSystem {
         let mut catalog = Catalog::clone(&self.get_catalog());
         if !catalog.entries.is_empty() {
             let names = self.local.list_files()?;
-            catalog.entries.retain(|entry| names.contains(&entry.series.get_format_name()));
+            catalog.entries.retain(|entry| names.iter().any(|x| entry.series.owns_format_file(x)));
         }
         if catalog != *self.get_catalog() {
             self.local.sync_directory()?;
@@ -158,9 +136,6 @@ impl FileSystem for ArchivedFileSystem {
     }
 
     fn open_file(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        if let Some((_, file)) = self.pinned_segment.as_ref().filter(|pinned| pinned.0 == name) {
-            return Ok(file.clone());
-        }
         // The catalog lists a segment before its file is removed, so this order cannot miss it.
         match self.local.open_file(name, access) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {

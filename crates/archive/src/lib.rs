@@ -13,7 +13,8 @@
 //! Nothing is ever deleted or changed in the archive. An object that exists with other content,
 //! as after a restore from a backup, makes the series continue under a new random *generation*.
 //!
-//! [`Scanner`] reads every object again and again, and reports lost segments to the store.
+//! [`Scanner`] probes every object again and again, and reports lost segments to the store, whose
+//! scrubber reads their content.
 //!
 //! Opening reads nothing from the archive. Only [`RemoteBackend`] has a clock.
 
@@ -31,10 +32,10 @@ mod directory;
 mod environment;
 mod file_system;
 mod generations;
+mod lost_segments;
 mod mount_check;
 mod object;
 mod object_timeout;
-mod pinned_file;
 mod read_ahead;
 mod read_limiter;
 mod remote;
@@ -44,7 +45,9 @@ mod scanner;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use archiver::{Archiver, choose_segment_bytes, measure_hot_bytes, reserve_space};
+pub use archiver::{
+    Archiver, choose_segment_bytes, measure_hot_bytes, measure_id_bytes, reserve_space,
+};
 pub use backend::ArchiveBackend;
 pub use chunk_importer::ChunkImporter;
 pub use file_system::ArchivedFileSystem;
@@ -52,4 +55,4 @@ pub use mount_check::MountCheck;
 pub use object::ArchiveOwner;
 pub use read_limiter::MAX_CONCURRENT_READS;
 pub use remote::{InvalidArchive, RemoteBackend};
-pub use scanner::{SCAN_STEPS_PER_SECOND, Scanner};
+pub use scanner::Scanner;

@@ -27,6 +27,8 @@ pub(crate) struct Progress {
     pub missing: Vec<MissingBatch>,
     /// The batches with 2f + 1 READYs that clients have not been told of.
     pub unreported: Vec<BatchId>,
+    /// The batches that have become available and that the gateway has not been told of, with their ACKers.
+    pub newly_available: Vec<(BatchId, MemberSet)>,
     /// The batches that got 2f + 1 READYs in the current round.
     pub newly_guaranteed: Vec<BatchId>,
 }
@@ -43,6 +45,7 @@ impl Progress {
             unsettled_with_bundles: BTreeSet::new(),
             missing,
             unreported,
+            newly_available: Vec::new(),
             newly_guaranteed,
         }
     }
@@ -142,6 +145,9 @@ impl Progress {
         let id = BatchId { name, digest: version.digest };
         self.unsent_readies.insert(id);
         let holders = version.ackers.unite(&version.ready_senders);
+        if !version.is_empty {
+            self.newly_available.push((id, version.ackers));
+        }
         self.update_unsettled(slot, name);
         let is_stored = slot.is_stored && index == 0;
         if !is_stored && !slot.is_settled {

@@ -1,4 +1,7 @@
-//! Matches the short hashes in ACKs with the stored digests, and keeps those that precede their batch.
+//! Matches the short hashes in ACKs with the known digests, and keeps those that precede their batch.
+//!
+//! A digest is known from its stored batch or from a READY. So a validator that an author has left
+//! out counts the same ACKs as the proposer of that batch, whose READY precedes its proposal.
 
 use pelham_crypto::ShortHashKey;
 use pelham_types::{BatchName, MemberSet, Round, ValidatorIndex};
@@ -47,7 +50,19 @@ impl ShortAcks {
 }
 
 impl AckMatcher {
-    /// Counts those of `acks` that are for stored batches, and keeps the others.
+    /// Counts the early ACKs for the last version of `slot`, which a READY has just named.
+    pub fn count_new_version(&self, name: BatchName, slot: &mut Slot, progress: &mut Progress) {
+        let index = slot.versions.len() - 1;
+        for (_, acks) in self.early_acks.iter().filter(|(authors, _)| authors.contains(name.author))
+        {
+            let ack = (name.author, acks.key.hash_digest(&slot.versions[index].digest));
+            if acks.hashes.contains(&ack) {
+                progress.count_ack(slot, acks.sender, name, index);
+            }
+        }
+    }
+
+    /// Counts those of `acks` that are for known digests, and keeps those without a stored batch.
     pub fn add_acks(&mut self, mut acks: ShortAcks, slots: &mut [Slot], progress: &mut Progress) {
         acks.count_stored(self.stored_authors, slots, progress);
         if acks.hashes.is_empty() {
@@ -59,6 +74,18 @@ impl AckMatcher {
         (acks.hashes).retain(|&(author, _)| {
             usize::from(author) < slots.len() && known_authors.insert(author)
         });
+        for &(author, hash) in &acks.hashes {
+            let slot = &mut slots[usize::from(author)];
+            let mut digests = slot.versions.iter().map(|version| &version.digest);
+            if let Some(index) = digests.position(|digest| acks.key.hash_digest(digest) == hash) {
+                progress.count_ack(
+                    slot,
+                    acks.sender,
+                    BatchName { round: acks.round, author },
+                    index,
+                );
+            }
+        }
         if !acks.hashes.is_empty() {
             // The memory follows the kept ACKs, so a sender has a few KiB in each round.
             if acks.hashes.capacity() > 4 * acks.hashes.len() {

@@ -37,6 +37,13 @@ impl Thresholds {
         ackers.len() >= self.ack_count && ackers.intersect(&self.holders).len() >= self.chunk_count
     }
 
+    /// Returns whether `ackers` do so without any f + k of them.
+    pub fn has_enough_timely_acks(&self, ackers: MemberSet) -> bool {
+        let fault_count = self.bounds.get_fault_count();
+        ackers.len() >= self.ack_count + fault_count
+            && ackers.intersect(&self.holders).len() >= self.chunk_count + fault_count
+    }
+
     /// Returns the most digests of one name that can be available: an honest validator ACKs one.
     pub fn get_max_digest_count(&self) -> usize {
         let FaultBounds { validator_count, byzantine_count, .. } = self.bounds;

@@ -214,12 +214,14 @@ fn build_id(round: u64, author: ValidatorIndex, digest_byte: u8) -> BatchId {
 }
 
 #[test]
-fn batch_of_120_validators_is_available_on_67_acks_but_not_proposable_on_any_count() {
+fn batch_of_120_validators_is_available_on_67_acks_and_proposable_on_110() {
     let (mut scenario, id) = (Scenario::with_validator_count(120), build_id(1, AUTHOR, 1));
     assert_eq!(scenario.receive_message(1..67, &build_ack(id)), []);
     assert_eq!(scenario.receive_message(67..68, &build_ack(id)), [build_explicit_ready(id)]);
-    scenario.receive_message(68..120, &build_ack(id));
+    scenario.receive_message(68..110, &build_ack(id));
     assert_eq!(scenario.list_proposable(2), []);
+    scenario.receive_message(110..111, &build_ack(id));
+    assert_eq!(scenario.list_proposable(2), [id]);
 }
 
 fn build_short_ack(id: BatchId) -> AvailabilityMessage {

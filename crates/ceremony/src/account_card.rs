@@ -8,8 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::card::{MemberCard, OperatorCard, Profile};
 use crate::directory::PrivateDirectory;
-use crate::files::{MAX_FOREIGN_FILE_BYTES, load_json, save_json};
+use crate::files::{MAX_FOREIGN_FILE_BYTES, load_json, load_json_list, save_json};
 use crate::{CeremonyError, KeyArguments, policy};
+
+/// 1 KiB for each account that a network can have.
+const MAX_LIST_BYTES: u64 = 16 << 20;
 
 /// `account.json`, of a bank without a validator.
 #[derive(Serialize, Deserialize)]
@@ -51,7 +54,16 @@ impl AccountCard {
 
     /// Reads an `account.json`, or the account in the `member.json` of a bank with a validator.
     pub fn load(path: &Path) -> Result<Self, CeremonyError> {
-        match load_json(path, MAX_FOREIGN_FILE_BYTES)? {
+        Self::from_any_card(load_json(path, MAX_FOREIGN_FILE_BYTES)?)
+    }
+
+    /// Loads a JSON array of cards.
+    pub fn load_list(path: &Path) -> Result<Vec<Self>, CeremonyError> {
+        load_json_list(path, MAX_LIST_BYTES)?.into_iter().map(Self::from_any_card).collect()
+    }
+
+    fn from_any_card(card: AnyCard) -> Result<Self, CeremonyError> {
+        match card {
             AnyCard::Account(card) => Ok(card),
             AnyCard::Member(card) => {
                 card.check_validity()?;

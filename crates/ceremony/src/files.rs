@@ -24,19 +24,43 @@ pub fn save_json(path: &Path, content: &impl Serialize) -> Result<(), ConfigErro
 }
 
 pub fn load_json<T: DeserializeOwned>(path: &Path, max_bytes: u64) -> Result<T, ConfigError> {
-    let describe_error =
-        |reason| ConfigError::Malformed { path: path.into(), kind: "ceremony", reason };
+    let text = read_limited(path, max_bytes)?;
+    pelham_config::check_json_version(path, &text)?;
+    let file: Versioned<T> =
+        serde_json::from_slice(&text).map_err(|error| describe_error(path, error))?;
+    Ok(file.content)
+}
+
+/// Loads a JSON array, of which each item is the content of a file for [`load_json`].
+pub(crate) fn load_json_list<T: DeserializeOwned>(
+    path: &Path,
+    max_bytes: u64,
+) -> Result<Vec<T>, ConfigError> {
+    let files: Vec<Versioned<T>> = serde_json::from_slice(&read_limited(path, max_bytes)?)
+        .map_err(|error| describe_error(path, error))?;
+    let check_version = |(index, file): (usize, Versioned<T>)| match file.format_version {
+        FORMAT_VERSION => Ok(file.content),
+        version => Err(describe_error(
+            path,
+            format!("item {index} has the format version {version}, not {FORMAT_VERSION}"),
+        )),
+    };
+    files.into_iter().enumerate().map(check_version).collect()
+}
+
+fn read_limited(path: &Path, max_bytes: u64) -> Result<Vec<u8>, ConfigError> {
     let mut text = Vec::new();
     File::open(path)
         .and_then(|file| file.take(max_bytes.saturating_add(1)).read_to_end(&mut text))
         .map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
-    if text.len() as u64 > max_bytes {
-        return Err(describe_error(format!("it exceeds {max_bytes} bytes")));
+    match text.len() as u64 > max_bytes {
+        true => Err(describe_error(path, format!("it exceeds {max_bytes} bytes"))),
+        false => Ok(text),
     }
-    pelham_config::check_json_version(path, &text)?;
-    let file: Versioned<T> =
-        serde_json::from_slice(&text).map_err(|error| describe_error(error.to_string()))?;
-    Ok(file.content)
+}
+
+fn describe_error(path: &Path, reason: impl ToString) -> ConfigError {
+    ConfigError::Malformed { path: path.into(), kind: "ceremony", reason: reason.to_string() }
 }
 
 /// Maps the error for a missing file to `None`.

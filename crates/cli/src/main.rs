@@ -21,7 +21,7 @@ use clap::Parser;
     name = "pelham",
     version,
     after_help = "Exit codes: 0 settled or valid, 1 rejected or invalid, 2 usage error, \
-                  3 outcome unknown."
+                  3 outcome unknown, 4 certified but not paid, such as a reserved or queued payment."
 )]
 struct Arguments {
     #[command(subcommand)]

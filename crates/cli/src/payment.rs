@@ -21,7 +21,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     exit::Exit,
     files,
-    output::{print_note, start_spinner},
+    output::start_spinner,
     session::{ClientArguments, Session},
     views::TransferView,
 };
@@ -98,6 +98,10 @@ enum Unsettled {
         id: TransferId,
         original: Box<TransferView>,
     },
+    Unverified {
+        id: TransferId,
+        original: Box<TransferView>,
+    },
     #[serde(rename = "conflict")]
     RecordConflict {
         id: TransferId,
@@ -163,7 +167,7 @@ impl PaymentArguments {
     ) -> anyhow::Result<Exit> {
         let reporter = self.create_reporter(session, transfer.id);
         let reference = transfer.get_reference().map(str::to_owned);
-        let submission = session.create_settler()?.with_terms(terms).begin_submission();
+        let submission = session.create_settler()?.begin_submission().with_terms(terms);
         let result = settle_transfer(&submission, transfer).await;
         reporter.report_payment(&result, is_already_settled(&result), reference.as_deref())
     }
@@ -217,9 +221,6 @@ impl Reporter<'_> {
             TransferResult::Certified(entry) | TransferResult::Open(entry) => {
                 let saved =
                     self.receipt_file.map(|path| files::write_receipt(path, &entry.to_receipt()));
-                if entry.is_content_unverified() {
-                    print_note(format_args!("warning: {LOST_KEY_DETAIL}"));
-                }
                 let transfer = TransferView::from_entry(configuration, entry);
                 output.print_value(&Certified { transfer, already_settled })?;
                 saved.transpose()?;
@@ -231,6 +232,10 @@ impl Reporter<'_> {
             TransferResult::Conflict(entry) => {
                 let original = TransferView::from_entry(configuration, entry).into();
                 output.print_value(&Unsettled::Conflict { id, original }).map(|()| Exit::Rejected)
+            }
+            TransferResult::Unverified(entry) => {
+                let original = TransferView::from_entry(configuration, entry).into();
+                output.print_value(&Unsettled::Unverified { id, original }).map(|()| Exit::Unknown)
             }
             TransferResult::NoCreditorKey => output
                 .print_value(&Unsettled::NoCreditorKey { id, id_argument })
@@ -283,6 +288,9 @@ impl fmt::Display for Unsettled {
                 "conflict: id {id} belongs to another transfer, and nothing was changed; use a new \
                  id only if the original is not this payment\nthe original is {original}"
             ),
+            Self::Unverified { original, .. } => {
+                write!(formatter, "unverified: {LOST_KEY_DETAIL}\nthe original is {original}")
+            }
             Self::RecordConflict { id } => {
                 write!(formatter, "conflict for id {id}: {RECORD_CONFLICT}")
             }

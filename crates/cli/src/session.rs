@@ -13,7 +13,7 @@ use pelham_payments::{HeightTracker, Settler};
 use pelham_signer::{Signer, TokenError};
 use pelham_types::{
     AccountId, CertifiedConfiguration, ClientKeys, Configuration, Currency, CurrencyCode, Height,
-    Network, OPERATOR, ValidatorIndex, input::parse_member,
+    Network, OPERATOR, ValidatorIndex, client_protocol::OBSERVER, input::parse_member,
 };
 
 use crate::{
@@ -47,6 +47,9 @@ pub struct ReadArguments {
     /// Ask only this validator.
     #[arg(long, value_name = "INDEX")]
     validator: Option<ValidatorIndex>,
+    /// Ask only the observer at observer_address in client.toml.
+    #[arg(long, conflicts_with = "validator")]
+    observer: bool,
     /// Accept no answer from below this height.
     #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
     min_height: Height,
@@ -71,18 +74,20 @@ pub struct Session {
 }
 
 /// The content of a client's files.
-struct ClientFiles {
-    network: Arc<Network>,
-    keys: ClientKeys,
-    key_file: PathBuf,
-    options: ClientOptions,
+pub struct ClientFiles {
+    pub network: Arc<Network>,
+    pub keys: ClientKeys,
+    pub genesis_file: PathBuf,
+    pub key_file: PathBuf,
+    pub options: ClientOptions,
     csv: CsvConfig,
     unique_transaction_id: bool,
 }
 
 impl ReadArguments {
     pub fn to_options(&self) -> ReadOptions {
-        ReadOptions { validator: self.validator, min_height: self.min_height }
+        let validator = self.observer.then_some(OBSERVER).or(self.validator);
+        ReadOptions { validator, min_height: self.min_height }
     }
 }
 
@@ -94,7 +99,7 @@ impl ClientArguments {
 
     /// Like [`Self::open_session`], but needs no other validator than one that `read` names.
     pub async fn open_read_session(&self, read: &ReadArguments) -> anyhow::Result<Session> {
-        self.open_session_through(read.validator).await
+        self.open_session_through(read.to_options().validator).await
     }
 
     /// Like [`Self::open_session`], but waits as long as for an outcome. If no configuration arrives,
@@ -138,18 +143,33 @@ impl ClientArguments {
         self.open_payment_session().await?.require_member()
     }
 
-    async fn load_files(&self) -> anyhow::Result<ClientFiles> {
-        let ClientConfig { genesis_file, key_file, csv, unique_transaction_id, .. } =
-            ClientConfig::load(&self.config)?;
+    pub async fn load_files(&self) -> anyhow::Result<ClientFiles> {
+        let ClientConfig {
+            genesis_file,
+            key_file,
+            observer_address,
+            csv,
+            unique_transaction_id,
+            ..
+        } = ClientConfig::load(&self.config)?;
         let network = load_network(&genesis_file)?;
         let keys = select_available_key(load_secret(&key_file)?).await?;
         let path = key_file.clone();
         let key_loader = Some(KeyLoader::new(move || load_secret(&path).ok()));
-        let mut options = ClientOptions { key_loader, ..ClientOptions::default() };
+        let mut options =
+            ClientOptions { key_loader, observer_address, ..ClientOptions::default() };
         if let Some(timeout) = self.timeout.map(Duration::from_secs) {
             (options.receipt_timeout, options.read_timeout) = (timeout, timeout);
         }
-        Ok(ClientFiles { network, keys, key_file, options, csv, unique_transaction_id })
+        Ok(ClientFiles {
+            network,
+            keys,
+            genesis_file,
+            key_file,
+            options,
+            csv,
+            unique_transaction_id,
+        })
     }
 
     async fn open_session_through(
@@ -314,7 +334,8 @@ impl Session {
         height: Option<Height>,
         read: &ReadArguments,
     ) -> anyhow::Result<()> {
-        let heights = HeightTracker::new(self.client.clone()).with_validator(read.validator);
+        let heights =
+            HeightTracker::new(self.client.clone()).with_validator(read.to_options().validator);
         heights.check_height(height.unwrap_or(0)).await.map_err(convert_read_error)
     }
 

@@ -46,6 +46,9 @@ pub struct ClientOptions {
     pub source_ip: Option<std::net::IpAddr>,
     /// Has the effect of [`Client::follow_rotations`], also during [`Client::connect`]. Default: none.
     pub key_loader: Option<KeyLoader>,
+    /// The `host:port` of an observer. Streams, blocks and old states are then read from it, and from
+    /// the validators while it fails. Default: none.
+    pub observer_address: Option<String>,
 }
 
 /// One member's connection to the network. Clones share everything.
@@ -73,6 +76,7 @@ impl Default for ClientOptions {
             header_cache: Arc::default(),
             source_ip: None,
             key_loader: None,
+            observer_address: None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The final entries of reserved and queued payments.
 //!
-//! While any caller waits, one stream follows the member's entries, so a payment costs no look-up. A
+//! While any caller waits, one stream follows the member's entries, so a payment costs no look-up. It reads
+//! only the buckets that callers have waited in, so the clients of a bank's partitions share its entries. A
 //! completion can precede its caller, so the latest ones are kept. Only a caller whose payment is
 //! older than those asks for its completion by id.
 
@@ -12,7 +13,7 @@ use std::{
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use pelham_types::{AccountId, Height, Kind, TransferId};
+use pelham_types::{AccountId, Height, Kind, Partition, TransferId};
 use tokio::{
     sync::oneshot,
     time::{Instant, sleep, timeout},
@@ -20,7 +21,7 @@ use tokio::{
 
 use crate::{
     CertifiedEntry, Client, Cursor, Lookup, ReadError, ReadOptions, RecentMap, StreamOptions,
-    TransferStream,
+    TransferStream, read::Reader,
 };
 
 /// The least number of completions that are kept.
@@ -43,16 +44,36 @@ pub type PaymentKey = (AccountId, TransferId);
 pub(crate) struct CompletionTracker(Mutex<Option<Coverage>>);
 
 struct Coverage {
-    /// Each completion from this height on is in `recent`, or is still to be streamed.
+    /// Each completion in `partition` from this height on is in `recent`, or is still to be streamed.
     first_height: Height,
+    partition: Partition,
+    /// The height from which the stream must be read again, because `partition` has grown.
+    restart_height: Option<Height>,
     recent: RecentMap<PaymentKey, CertifiedEntry>,
     waiters: HashMap<PaymentKey, Vec<oneshot::Sender<CertifiedEntry>>>,
 }
 
 impl Coverage {
-    fn new(first_height: Height) -> Self {
+    fn new() -> Self {
         let recent = RecentMap::new(RECENT_COMPLETION_COUNT);
-        Self { first_height, recent, waiters: HashMap::new() }
+        Self {
+            first_height: 0,
+            partition: Partition::NONE,
+            restart_height: None,
+            recent,
+            waiters: HashMap::new(),
+        }
+    }
+
+    /// Adds the bucket of `id`, if it is new, from shortly before `min_height` on.
+    fn add_bucket(&mut self, id: TransferId, min_height: Height) {
+        if !self.partition.contains_id(id) {
+            let bucket = Partition::new(Partition::get_bucket(id), Partition::BUCKET_COUNT);
+            self.partition = self.partition | bucket.expect("a bucket is below their count");
+            self.first_height =
+                self.first_height.max(min_height.saturating_sub(START_MARGIN_HEIGHTS));
+            self.restart_height.get_or_insert(self.first_height);
+        }
     }
 
     /// Returns the receiver of the completion of `key`, which is at `min_height` or above. Returns
@@ -65,7 +86,9 @@ impl Coverage {
         let (sender, receiver) = oneshot::channel();
         match self.recent.get_value(&key) {
             Some(completion) => drop(sender.send(completion.clone())),
-            None if min_height < self.first_height => return None,
+            None if min_height < self.first_height || !self.partition.contains_id(key.1) => {
+                return None;
+            }
             None => self.waiters.entry(key).or_default().push(sender),
         }
         Some(receiver)
@@ -76,7 +99,7 @@ impl Coverage {
         for waiter in self.waiters.remove(&key).into_iter().flatten() {
             drop(waiter.send(completion.clone()));
         }
-        for evicted in self.recent.insert_value(key, completion, 1).values() {
+        for evicted in self.recent.insert_value(key, completion, 1) {
             self.first_height = self.first_height.max(evicted.get_header().height + 1);
         }
     }
@@ -165,7 +188,7 @@ impl Client {
         Ok(())
     }
 
-    /// Calls [`Coverage::add_waiter`], after starting the stream if `may_start`.
+    /// Calls [`Coverage::add_waiter`], after starting or extending the stream if `may_start`.
     fn add_completion_waiter(
         &self,
         key: PaymentKey,
@@ -173,14 +196,13 @@ impl Client {
         may_start: bool,
     ) -> Option<oneshot::Receiver<CertifiedEntry>> {
         let mut coverage = self.completions.0.lock();
-        if coverage.is_none() && may_start {
-            let from =
-                Cursor { height: min_height.saturating_sub(START_MARGIN_HEIGHTS), position: 0 };
-            let options = StreamOptions { from, include_outgoing: true, ..Default::default() };
-            let mut stream = self.stream_transfers(options);
-            stream.set_filter(|entry| matches!(entry.instruction.kind, Kind::Completion { .. }));
-            tokio::spawn(follow_completions(Arc::clone(&self.completions), stream));
-            *coverage = Some(Coverage::new(from.height));
+        if may_start {
+            let start_stream = || {
+                let reader = Arc::clone(&self.reader);
+                tokio::spawn(follow_completions(Arc::clone(&self.completions), reader));
+                Coverage::new()
+            };
+            coverage.get_or_insert_with(start_stream).add_bucket(key.1, min_height);
         }
         coverage.as_mut()?.add_waiter(key, min_height)
     }
@@ -188,9 +210,22 @@ impl Client {
 
 /// Ends once no caller has waited for [`IDLE_TIMEOUT`], or after a failure that no retry repairs. The
 /// callers then learn that failure from their look-ups.
-async fn follow_completions(tracker: Arc<CompletionTracker>, mut stream: TransferStream) {
+async fn follow_completions(tracker: Arc<CompletionTracker>, reader: Arc<Reader>) {
     let (mut used_at, mut cleaned_at) = (Instant::now(), Instant::now());
+    let mut current: Option<TransferStream> = None;
     loop {
+        let restart =
+            (tracker.0.lock().as_mut()).and_then(|x| Some((x.restart_height.take()?, x.partition)));
+        if let Some((height, partition)) = restart {
+            let start = Cursor { height, position: 0 };
+            let from = current.take().map_or(start, |stream| stream.get_cursor().min(start));
+            let options = StreamOptions { from, include_outgoing: true, ..Default::default() };
+            let mut stream =
+                TransferStream::new(Arc::clone(&reader), options).with_partition(partition);
+            stream.set_filter(|entry| matches!(entry.instruction.kind, Kind::Completion { .. }));
+            current = Some(stream);
+        }
+        let stream = current.as_mut().expect("a new coverage has a restart height");
         let (page, has_failed) = match timeout(CLEANUP_INTERVAL, stream.next_page()).await {
             Ok(Ok(page)) => (page, false),
             Err(_) => (Vec::new(), false),
@@ -216,5 +251,31 @@ async fn follow_completions(tracker: Arc<CompletionTracker>, mut stream: Transfe
             *state = None;
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_buckets_of_waiters_are_covered_and_only_from_their_restart() {
+        let mut coverage = Coverage::new();
+        let [first, second] = [1, 2].map(|bucket| (AccountId(0), TransferId::from_u128(bucket)));
+        coverage.add_bucket(first.1, 100);
+        assert_eq!(coverage.partition, Partition::new(1, 64).unwrap());
+        assert!(
+            coverage.add_waiter(first, 100).is_some() && coverage.add_waiter(second, 100).is_none()
+        );
+        assert_eq!(coverage.restart_height.take(), Some(100 - START_MARGIN_HEIGHTS));
+        coverage.add_bucket(first.1, 200);
+        assert_eq!(coverage.restart_height, None);
+
+        coverage.add_bucket(second.1, 200);
+        assert_eq!(coverage.restart_height, Some(200 - START_MARGIN_HEIGHTS));
+        assert!(
+            coverage.add_waiter(second, 200).is_some()
+                && coverage.add_waiter(second, 100).is_none()
+        );
     }
 }

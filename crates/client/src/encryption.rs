@@ -1,4 +1,4 @@
-//! Selects the keys of each payload from the ledger's configuration. See `docs/privacy.md`.
+//! Selects the keys of each payload from the ledger's configuration. See `docs/concepts/privacy.md`.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -10,6 +10,7 @@ use pelham_crypto::{
         Envelope, OpenedPayload, PairwiseKey, PayloadDigests, ReaderKey, SealRequest,
         open_envelopes, seal_payloads,
     },
+    hash_bytes,
     signature::PublicKey,
 };
 use pelham_types::{
@@ -102,12 +103,21 @@ impl PayloadCipher {
         let mut content = BundleContent::default();
         let mut results =
             seal_payloads(&requests, &mut content.payloads).into_iter().zip(&requests);
-        let empty_hash = pelham_crypto::hash_bytes(&[]);
+        let (empty_hash, mut offset) = (hash_bytes(&[]), 0);
         let add_instruction = |transfer: &Transfer| {
             let result = if transfer.has_content() { results.next() } else { None };
-            let (hash, length) = result.map_or((empty_hash, 0), |(digests, request)| {
-                (digests.envelope_hash, request.count_overhead_bytes() as u8)
-            });
+            let payload = transfer.get_sent_payload();
+            let (hash, length) = match result {
+                Some((digests, request)) => {
+                    (digests.envelope_hash, request.count_overhead_bytes() as u8)
+                }
+                None if payload.is_empty() => (empty_hash, 0),
+                None => {
+                    content.payloads.splice(offset..offset, payload.iter().copied());
+                    (hash_bytes(payload), 0)
+                }
+            };
+            offset += payload.len() + usize::from(length);
             content.instructions.push(transfer.to_instruction(hash));
             content.envelope_lengths.push(length);
             result.map(|(digests, _)| digests)

@@ -16,9 +16,9 @@ use pelham_tls::{
     stream::{self, Connection, MessageReader, MessageWriter, Protocol},
 };
 use pelham_types::{
-    AccountId, CertifiedConfiguration, ClientKeys, Configuration, Digest, HeaderProof, Height,
-    Network, ProofError, ValidatorIndex,
-    client_protocol::{ClientRequest, MAX_MESSAGE_BYTES, ServerMessage},
+    AccountId, CertifiedConfiguration, ClientKeys, Configuration, ConfigurationDelta,
+    ConfigurationParts, Digest, HeaderProof, Height, Network, ProofError, ValidatorIndex,
+    client_protocol::{ClientRequest, MAX_MESSAGE_BYTES, OBSERVER, ServerMessage},
     wire,
 };
 use rand::seq::SliceRandom;
@@ -141,6 +141,44 @@ impl Endpoint {
     ) -> Result<(), ProofError> {
         certified.verify_commitment()?;
         self.verify_header(&certified.proof).await?;
+        self.record_configuration(certified);
+        Ok(())
+    }
+
+    /// Like [`Self::adopt_configuration`] for the configuration with `parts`, which `delta` proves.
+    /// The known one is neither decoded nor hashed.
+    pub async fn adopt_parts(
+        &self,
+        parts: &ConfigurationParts,
+        delta: &ConfigurationDelta,
+    ) -> Result<CertifiedConfiguration, ProofError> {
+        let (state_proof, proof) = (delta.state_proof.clone(), delta.proof.clone());
+        state_proof.verify(&proof.header)?;
+        self.verify_header(&proof).await?;
+        let digest = state_proof.state.configuration_digest;
+        let (known, known_digest) = self.configuration.borrow().clone();
+        let configuration = match digest == known_digest {
+            true => known,
+            false => (parts.decode_configuration().filter(|x| x.compute_digest() == digest))
+                .ok_or(ProofError::ConfigurationMismatch)?
+                .into(),
+        };
+        let certified = CertifiedConfiguration { configuration, state_proof, proof };
+        self.record_configuration(&certified);
+        Ok(certified)
+    }
+
+    /// Adopts `delta`, which answers a request with the parts of `base`.
+    pub async fn adopt_delta(
+        &self,
+        base: &Configuration,
+        delta: &ConfigurationDelta,
+    ) -> Result<CertifiedConfiguration, ProofError> {
+        let parts = base.get_parts().apply_delta(delta).ok_or(ProofError::ConfigurationMismatch)?;
+        self.adopt_parts(&parts, delta).await
+    }
+
+    fn record_configuration(&self, certified: &CertifiedConfiguration) {
         let digest = certified.state_proof.state.configuration_digest;
         self.configuration.send_modify(|known| {
             if certified.configuration.height > known.0.height {
@@ -148,7 +186,6 @@ impl Endpoint {
             }
         });
         self.proved_height.fetch_max(certified.proof.header.height, Ordering::Release);
-        Ok(())
     }
 
     /// Starts from the configuration that `other` has verified.
@@ -261,6 +298,9 @@ impl Endpoint {
         &self,
         validator: ValidatorIndex,
     ) -> Result<(MessageReader, MessageWriter), NetworkError> {
+        if validator == OBSERVER {
+            return Ok(self.connect_observer().await?.split(MAX_MESSAGE_BYTES));
+        }
         let credentials = self.get_credentials();
         let result = self.connect_as(&credentials.identity, validator).await;
         self.refusals.send_modify(|refusals| {
@@ -343,11 +383,13 @@ impl Endpoint {
     /// Requests the configuration on `connection`, and adopts it.
     pub async fn exchange_configuration(&self, connection: Connection) -> Option<()> {
         let (mut reader, mut writer) = connection.split(MAX_MESSAGE_BYTES);
-        let request = (0u64, ClientRequest::Configuration { min_height: 0 });
+        let base = self.get_configuration();
+        let known_parts = base.get_part_hashes().into();
+        let request = (0u64, ClientRequest::Configuration { min_height: 0, known_parts });
         writer.write_message(&wire::encode_message(&request)).await.ok()?;
         match wire::decode_message::<(u64, _)>(&reader.read_message().await.ok()??).ok()?.1 {
-            ServerMessage::Configuration(certified) => {
-                self.adopt_configuration(&certified).await.ok()
+            ServerMessage::Configuration(delta) => {
+                self.adopt_delta(&base, &delta).await.ok().map(drop)
             }
             _ => None,
         }
@@ -358,7 +400,8 @@ impl Endpoint {
     }
 }
 
-pub(crate) fn get_unix_time_ms() -> u64 {
+/// Returns the local clock's time.
+pub fn get_unix_time_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
 }
 

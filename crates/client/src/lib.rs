@@ -17,6 +17,7 @@
 //!     TransferResult::Certified(entry) => println!("{:?}", entry.to_receipt()),
 //!     TransferResult::Open(first) => println!("{:?}", client.wait_for_completion(&first, 0).await?),
 //!     TransferResult::Conflict(original) => println!("the id was used by {original:?}"),
+//!     TransferResult::Unverified(original) => println!("this may be a retry of {original:?}"),
 //!     TransferResult::NoCreditorKey => println!("submit it again once the creditor has a key"),
 //!     TransferResult::Unknown => println!("submit the same transfer again"),
 //! }
@@ -61,6 +62,7 @@ mod transfer;
 pub use client::{Client, ClientOptions};
 pub use completion::PaymentKey;
 pub use credentials::KeyLoader;
+pub use endpoint::get_unix_time_ms;
 pub use error::{KeyError, ReadError, SubmitError};
 pub use fingerprint::FingerprintKeys;
 pub use header_cache::HeaderCache;
@@ -69,8 +71,8 @@ pub use payment_stream::PaymentStream;
 pub use pelham_types::client_protocol::{Cursor, PayloadResult};
 pub use proof::CertifiedEntry;
 pub use read::{
-    CertifiedBlock, Lookup, ReadOptions, StreamOptions, StreamedTransfer, TransferContent,
-    TransferStream,
+    CertifiedBlock, LedgerSource, Lookup, ReadOptions, StreamOptions, StreamedTransfer,
+    TransferContent, TransferStream,
 };
 pub use recent_map::RecentMap;
 pub use routing::Statistics;

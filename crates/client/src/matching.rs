@@ -5,7 +5,7 @@
 //! has an entry after all, as after an exact retry, that close is skipped and reveals the entry.
 
 use pelham_crypto::{Digest, hash_bytes};
-use pelham_types::{CloseReason, Instruction, Kind, Outcome, ReferenceHashes, Role};
+use pelham_types::{CloseReason, Instruction, Kind, Outcome, Role};
 
 use crate::{
     CertifiedEntry, FingerprintKeys, PayloadResult, Transfer, TransferResult, fingerprint::Content,
@@ -70,6 +70,8 @@ impl Transfer {
         let is_matching = match certified.fingerprint {
             _ if role == Role::Close => Some(entry.get_outcome() != Outcome::Duplicate),
             _ if !self.matches_values(&certified) => Some(false),
+            // Its payload is the reference, which the id implies.
+            None if self.is_funding_request() => Some(true),
             // Only an ISO 20022 transaction has these hashes, and comparing them needs no key.
             Some(_)
                 if certified.reference_hashes.is_empty() != self.reference_hashes.is_empty() =>
@@ -126,13 +128,9 @@ impl Transfer {
             }
             (certified, own) => certified == own && has_equal_amount,
         };
-        let list_hashes = |x: ReferenceHashes| [x.end_to_end_id, x.transaction_id, x.uetr];
-        let mut hash_pairs = list_hashes(instruction.reference_hashes)
-            .into_iter()
-            .zip(list_hashes(self.reference_hashes));
         has_equal_kind
-            && instruction.creditor == self.creditor
-            && hash_pairs.all(|(certified, own)| certified == own || certified == 0 || own == 0)
+            && (instruction.creditor == self.creditor || self.has_indirect_creditor)
+            && instruction.reference_hashes.agrees_with(self.reference_hashes)
     }
 }
 
@@ -145,14 +143,14 @@ fn build_result(entry: CertifiedEntry, is_matching: Option<bool>) -> TransferRes
     match is_matching {
         Some(true) => TransferResult::Certified(entry),
         Some(false) => TransferResult::Conflict(entry),
-        None => TransferResult::Certified(entry.with_unverified_content()),
+        None => TransferResult::Unverified(entry),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use pelham_crypto::signature::SigningKey;
-    use pelham_types::{AccountId, CurrencyCode, TransferId};
+    use pelham_types::{AccountId, CurrencyCode, ReferenceHashes, TransferId};
 
     use super::*;
 

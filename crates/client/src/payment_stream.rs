@@ -3,13 +3,14 @@
 use pelham_types::{Entry, Kind};
 
 use crate::{
-    Client, Cursor, PaymentKey, ReadError, ReadOptions, RecentMap, StreamedTransfer, TransferStream,
+    CertifiedEntry, Client, Cursor, PayloadResult, PaymentKey, ReadError, ReadOptions, RecentMap,
+    StreamedTransfer, TransferStream,
 };
 
-/// The least memory for the first entries of open payments. Older ones are read again.
-const OPEN_PAYMENT_BYTES: usize = 16 << 20;
 /// The memory of an entry without its payload, with its share of the proof.
 const ENTRY_BYTES: usize = 1024;
+/// The open payments that one creditor can have by default: a third of the ledger's table.
+const MIN_FIRST_ENTRY_COUNT: usize = 200_000;
 
 /// Wraps a [`TransferStream`] with payloads, so that a bank can book a reserved or queued payment from
 /// its completion alone, like an immediate one. That stream's filter should pass the first entries.
@@ -18,7 +19,10 @@ pub struct PaymentStream {
     stream: TransferStream,
     /// `None` if completions are returned as they are.
     read: Option<ReadOptions>,
-    open_payments: RecentMap<PaymentKey, StreamedTransfer>,
+    /// Of the open payments. Each that is missing takes a look-up, whereas contents are read in batches.
+    first_entries: RecentMap<PaymentKey, CertifiedEntry>,
+    /// The payloads and references of the latest ones.
+    contents: RecentMap<PaymentKey, (Option<PayloadResult>, Option<String>)>,
     /// Read from `stream`, but not yet returned.
     page: Vec<StreamedTransfer>,
     /// The indexes in `page` of the completions whose content must still be read.
@@ -26,11 +30,33 @@ pub struct PaymentStream {
 }
 
 impl PaymentStream {
+    /// The least memory for the contents of open payments: 32,000 of 2 KB. Older ones are read again.
+    pub const OPEN_PAYMENT_BYTES: usize = 96 << 20;
+
+    /// Returns the memory that is charged for the open payment `first`.
+    pub fn estimate_bytes(first: &CertifiedEntry) -> usize {
+        ENTRY_BYTES + first.get_entry().instruction.payload_length as usize
+    }
+
     /// Reads with `read` the content of a payment whose first entry `stream` has not returned recently.
     /// Without it, this is `stream` unchanged.
     pub fn new(client: Client, stream: TransferStream, read: Option<ReadOptions>) -> Self {
-        let open_payments = RecentMap::new(OPEN_PAYMENT_BYTES);
-        Self { client, stream, read, open_payments, page: Vec::new(), missing_indexes: Vec::new() }
+        let first_entries = RecentMap::new(MIN_FIRST_ENTRY_COUNT);
+        let contents = RecentMap::new(Self::OPEN_PAYMENT_BYTES);
+        Self {
+            client,
+            stream,
+            read,
+            first_entries,
+            contents,
+            page: Vec::new(),
+            missing_indexes: Vec::new(),
+        }
+    }
+
+    /// Replaces [`Self::OPEN_PAYMENT_BYTES`] for this stream.
+    pub fn with_content_capacity(self, capacity_bytes: usize) -> Self {
+        Self { contents: RecentMap::new(capacity_bytes), ..self }
     }
 
     /// Like [`TransferStream::get_cursor`].
@@ -64,14 +90,18 @@ impl PaymentStream {
             let (key, Entry { instruction, outcome, .. }) =
                 (transfer.entry.get_payment_key(), *transfer.entry.get_entry());
             if !outcome.is_final() {
-                let size_bytes = ENTRY_BYTES + instruction.payload_length as usize;
-                self.open_payments.insert_value(key, transfer.clone(), size_bytes);
+                let size_bytes = Self::estimate_bytes(&transfer.entry);
+                let content = (transfer.payload.clone(), transfer.reference.clone());
+                drop(self.contents.insert_value(key, content, size_bytes));
+                drop(self.first_entries.insert_value(key, transfer.entry.clone(), 1));
             } else if matches!(instruction.kind, Kind::Completion { .. }) {
-                match self.open_payments.remove_value(&key) {
-                    Some(first) => {
-                        let entry = transfer.entry.clone().with_first_entry(first.entry);
-                        *transfer = StreamedTransfer { entry, ..first };
-                    }
+                let first = self.first_entries.remove_value(&key);
+                let content = self.contents.remove_value(&key).filter(|_| first.is_some());
+                if let Some(first) = first {
+                    transfer.entry = transfer.entry.clone().with_first_entry(first);
+                }
+                match content {
+                    Some(content) => (transfer.payload, transfer.reference) = content,
                     None => self.missing_indexes.push(index),
                 }
             }

@@ -2,9 +2,9 @@
 
 use std::{fmt, num::NonZeroU64, sync::Arc};
 
-use pelham_crypto::{envelope::PayloadOpening, merkle::PartialTree};
+use pelham_crypto::{envelope::PayloadOpening, merkle::SparseTree};
 use pelham_types::{
-    Entry, EntryRange, Header, HeaderProof, Kind, Outcome, ProofError, Receipt,
+    Entry, EntryRange, EntrySet, Header, HeaderProof, Kind, Outcome, ProofError, Receipt,
     client_protocol::Cursor,
 };
 
@@ -12,7 +12,7 @@ use crate::PaymentKey;
 
 /// An entry of a certified block. The client has verified its Merkle proof and its certificate.
 ///
-/// It shares the proof of the range in which it arrived, and keeps that range in memory.
+/// It shares the proof of the entries with which it arrived, and keeps those in memory.
 #[derive(Clone)]
 pub struct CertifiedEntry {
     range: Arc<ProvedRange>,
@@ -20,17 +20,16 @@ pub struct CertifiedEntry {
     /// Known for the result of a submission.
     opening: Option<PayloadOpening>,
     is_own: bool,
-    is_content_unverified: bool,
     /// Of a completion, if it is known.
     first_entry: Option<Arc<CertifiedEntry>>,
 }
 
-/// Consecutive entries whose Merkle proof matches the header in `proof`.
+/// Entries of one block whose Merkle proof matches the header in `proof`.
 pub(crate) struct ProvedRange {
     proof: HeaderProof,
-    first_position: u32,
+    positions: Vec<u32>,
     entries: Vec<Entry>,
-    tree: PartialTree,
+    tree: SparseTree,
 }
 
 impl ProvedRange {
@@ -38,12 +37,18 @@ impl ProvedRange {
     /// entry.
     pub fn new(proof: &HeaderProof, range: EntryRange) -> Result<Arc<Self>, ProofError> {
         let EntryRange { first_position, entries, merkle_proof } = range;
+        let positions = (first_position..u32::MAX).take(entries.len()).collect();
+        Self::from_set(proof, EntrySet { positions, entries, merkle_proof })
+    }
+
+    /// Like [`Self::new`], for entries that need not be consecutive.
+    pub fn from_set(proof: &HeaderProof, set: EntrySet) -> Result<Arc<Self>, ProofError> {
+        let EntrySet { positions, entries, merkle_proof } = set;
         let leaves = Entry::hash_leaves(&entries);
-        let leaf_count = proof.header.entry_count as usize;
-        let tree = PartialTree::new(&merkle_proof, leaf_count, first_position as usize, &leaves)
+        let tree = SparseTree::new(&merkle_proof, proof.header.entry_count, &positions, leaves)
             .filter(|tree| tree.get_root() == proof.header.outcomes_root)
             .ok_or(ProofError::OutcomesRootMismatch)?;
-        Ok(Arc::new(Self { proof: proof.clone(), first_position, entries, tree }))
+        Ok(Arc::new(Self { proof: proof.clone(), positions, entries, tree }))
     }
 
     pub fn select_entries(
@@ -56,7 +61,6 @@ impl ProvedRange {
                 index,
                 opening: None,
                 is_own: false,
-                is_content_unverified: false,
                 first_entry: None,
             },
         )
@@ -107,14 +111,12 @@ impl CertifiedEntry {
     /// If `first` is another payment's.
     pub fn with_first_entry(self, first: Self) -> Self {
         assert_eq!(self.get_payment_key(), first.get_payment_key());
-        let Self { is_own, is_content_unverified, .. } = first;
-        Self { is_own, is_content_unverified, first_entry: Some(first.into()), ..self }
+        Self { is_own: first.is_own, first_entry: Some(first.into()), ..self }
     }
 
     /// Returns the entry's height and position.
     pub fn get_cursor(&self) -> Cursor {
-        let position = self.range.first_position + self.index as u32;
-        Cursor { height: self.get_header().height, position }
+        Cursor { height: self.get_header().height, position: self.range.positions[self.index] }
     }
 
     /// Returns the header of the entry's block.
@@ -128,19 +130,9 @@ impl CertifiedEntry {
         self.is_own
     }
 
-    /// Returns whether this is the result of a retry whose content could not be compared, because the
-    /// key that sent the entry is lost. Its values and references are equal.
-    pub fn is_content_unverified(&self) -> bool {
-        self.is_content_unverified
-    }
-
     pub(crate) fn with_nonce(self, nonce: Option<NonZeroU64>) -> Self {
         let is_own = nonce.is_some() && nonce == self.get_entry().instruction.nonce;
-        Self { is_own, is_content_unverified: false, ..self }
-    }
-
-    pub(crate) fn with_unverified_content(self) -> Self {
-        Self { is_content_unverified: true, ..self }
+        Self { is_own, ..self }
     }
 
     pub(crate) fn has_opening(&self) -> bool {
@@ -155,7 +147,7 @@ impl CertifiedEntry {
     /// if the entry came from [`TransferResult::Certified`](crate::TransferResult::Certified).
     pub fn to_receipt(&self) -> Receipt {
         let position = self.get_cursor().position;
-        let merkle_path = self.range.tree.prove_leaf(position as usize);
+        let merkle_path = self.range.tree.prove_leaf(position);
         Receipt {
             format_version: Receipt::FORMAT_VERSION,
             entry: *self.get_entry(),

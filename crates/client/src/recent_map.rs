@@ -3,10 +3,12 @@
 use std::{collections::HashMap, hash::Hash, mem};
 
 /// Keeps at least the latest values whose weights add up to its capacity, and at most twice that.
+/// A removed value no longer counts.
 pub struct RecentMap<K, V> {
-    current: HashMap<K, V>,
-    previous: HashMap<K, V>,
-    /// Of all insertions into `current`.
+    /// Each value has its weight.
+    current: HashMap<K, (V, usize)>,
+    previous: HashMap<K, (V, usize)>,
+    /// Of the values in `current`.
     weight: usize,
     capacity: usize,
 }
@@ -18,24 +20,31 @@ impl<K: Eq + Hash, V> RecentMap<K, V> {
     }
 
     /// Inserts `value`, and returns the values that this has evicted.
-    pub fn insert_value(&mut self, key: K, value: V, weight: usize) -> HashMap<K, V> {
-        self.current.insert(key, value);
+    pub fn insert_value(
+        &mut self,
+        key: K,
+        value: V,
+        weight: usize,
+    ) -> impl Iterator<Item = V> + use<K, V> {
         self.weight += weight;
-        if self.weight < self.capacity {
-            return HashMap::new();
+        self.weight -= self.current.insert(key, (value, weight)).map_or(0, |replaced| replaced.1);
+        let mut evicted = HashMap::new();
+        if self.weight >= self.capacity {
+            self.weight = 0;
+            evicted = mem::replace(&mut self.previous, mem::take(&mut self.current));
         }
-        self.weight = 0;
-        mem::replace(&mut self.previous, mem::take(&mut self.current))
+        evicted.into_values().map(|(value, _)| value)
     }
 
     /// Returns the value of `key`.
     pub fn get_value(&self, key: &K) -> Option<&V> {
-        self.current.get(key).or_else(|| self.previous.get(key))
+        self.current.get(key).or_else(|| self.previous.get(key)).map(|(value, _)| value)
     }
 
     /// Removes and returns the value of `key`.
     pub fn remove_value(&mut self, key: &K) -> Option<V> {
-        self.current.remove(key).or_else(|| self.previous.remove(key))
+        let current = self.current.remove(key).inspect(|(_, weight)| self.weight -= weight);
+        current.or_else(|| self.previous.remove(key)).map(|(value, _)| value)
     }
 }
 
@@ -47,9 +56,19 @@ mod tests {
     fn each_value_is_kept_until_it_is_returned_as_evicted() {
         let (mut map, mut evicted_count) = (RecentMap::new(10), 0);
         for key in 0..100 {
-            evicted_count += map.insert_value(key, (), 2).len();
+            evicted_count += map.insert_value(key, (), 2).count();
             assert!((0..=key).all(|x| map.get_value(&x).is_some() == (x >= evicted_count)));
             assert!(((key + 1).min(5)..10).contains(&(key + 1 - evicted_count)));
         }
+    }
+
+    #[test]
+    fn removed_values_evict_no_older_one() {
+        let mut map = RecentMap::new(10);
+        for key in 0..100 {
+            assert_eq!(map.insert_value(key, (), 2).count(), 0);
+            assert!(key == 0 || map.remove_value(&key).is_some());
+        }
+        assert!(map.get_value(&0).is_some());
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use pelham_crypto::{Digest, envelope::MAX_HEADER_BYTES};
 use pelham_types::{
     AccountId, Bundle, CloseReason, CurrencyCode, Instruction, Kind, Link, MAX_PAYLOAD_BYTES,
-    ReasonCode, ReferenceHashes, TransferId, derive_transfer_id, normalize_reference,
+    OPERATOR, ReasonCode, ReferenceHashes, TransferId, derive_transfer_id, normalize_reference,
 };
 use tokio::sync::oneshot;
 
@@ -51,6 +51,9 @@ pub struct Transfer {
     pub slot: Option<Slot>,
     /// What tells a retry from a conflict, besides the values. The default is the payload.
     pub content_digest: Option<Digest>,
+    /// Whether the payload names the bank that is paid. A retry may then have another `creditor`, which
+    /// settles for that bank now.
+    pub has_indirect_creditor: bool,
     /// The public hashes of an ISO 20022 transaction's references.
     pub reference_hashes: ReferenceHashes,
     /// Tells this submission's entry from that of another one. It adds 8 bytes to the instruction.
@@ -102,6 +105,10 @@ pub enum TransferResult {
     /// The id belongs to this other instruction, or is closed as a duplicate because one of the
     /// transfer's keys is in use. Nothing was paid. See also [`Slot`].
     Conflict(CertifiedEntry),
+    /// The id belongs to this entry, which has the transfer's values and references. Its content cannot
+    /// be compared, because the key that sent it is lost, so it may be this payment or another one.
+    /// Nothing was paid, and under a new id the same payment could pay twice.
+    Unverified(CertifiedEntry),
     /// The creditor's key is revoked, so it could never read the payload or the reference. Nothing
     /// was paid and the id is unused: submit the transfer again once the creditor has a new key.
     NoCreditorKey,
@@ -115,7 +122,8 @@ impl TransferResult {
     /// Returns the entry, if there is one. That of a conflict is another instruction's.
     pub fn get_entry(&self) -> Option<&CertifiedEntry> {
         match self {
-            Self::Certified(entry) | Self::Open(entry) | Self::Conflict(entry) => Some(entry),
+            Self::Certified(entry) | Self::Open(entry) => Some(entry),
+            Self::Conflict(entry) | Self::Unverified(entry) => Some(entry),
             Self::NoCreditorKey | Self::Unknown => None,
         }
     }
@@ -157,6 +165,7 @@ impl Transfer {
             keys: Vec::new(),
             slot: None,
             content_digest: None,
+            has_indirect_creditor: false,
             reference_hashes: ReferenceHashes::default(),
             nonce: None,
             close_reason: None,
@@ -290,7 +299,8 @@ impl Transfer {
     }
 
     /// Replaces the id with the one derived from `text`. Unless `text` is a UUID or exceeds 140
-    /// bytes, it is encrypted with the payload. A retry may add or omit it.
+    /// bytes, it is encrypted with the payload. A retry may add or omit it. The operators have no common
+    /// key, so a request to them has it as its unencrypted payload.
     pub fn with_reference(self, text: &str) -> Self {
         let id = derive_transfer_id(text);
         let text = normalize_reference(text).filter(|text| text.len() <= MAX_REFERENCE_BYTES);
@@ -309,12 +319,23 @@ impl Transfer {
 
     /// Returns the payload that the ledger gets. A close has none.
     pub fn get_sent_payload(&self) -> &[u8] {
-        if self.close_reason.is_some() { &[] } else { &self.payload }
+        match self.close_reason {
+            Some(_) => &[],
+            None if self.is_funding_request() => self.get_reference().unwrap_or("").as_bytes(),
+            None => &self.payload,
+        }
+    }
+
+    pub(crate) fn is_funding_request(&self) -> bool {
+        matches!(self.kind, Kind::Reservation { .. })
+            && self.creditor == OPERATOR
+            && self.payload.is_empty()
     }
 
     /// Returns whether the transfer has anything to encrypt.
     pub(crate) fn has_content(&self) -> bool {
-        self.close_reason.is_none() && (!self.payload.is_empty() || self.get_reference().is_some())
+        let has_reference = self.get_reference().is_some() && !self.is_funding_request();
+        self.close_reason.is_none() && (!self.payload.is_empty() || has_reference)
     }
 
     /// Returns an upper bound on the length of the stored payload.
@@ -339,7 +360,7 @@ impl Transfer {
         if let Some(reason) = self.close_reason {
             return Instruction { nonce, ..Instruction::new_close(id, reason) };
         }
-        let (payload_length, fingerprint) = (self.payload.len() as u32, None);
+        let (payload_length, fingerprint) = (self.get_sent_payload().len() as u32, None);
         Instruction {
             id,
             creditor,

@@ -84,7 +84,9 @@ impl Cluster {
                 TransferResult::Certified(entry) | TransferResult::Open(entry) => {
                     entry.get_outcome().get_name()
                 }
-                TransferResult::Conflict(_) => "a conflict with an earlier opening balance",
+                TransferResult::Conflict(_) | TransferResult::Unverified(_) => {
+                    "a conflict with an earlier opening balance"
+                }
                 TransferResult::NoCreditorKey => "refused, because the member has no key",
                 TransferResult::Unknown => "unknown; check that a quorum of validators is running",
             };

@@ -22,6 +22,8 @@ pub struct ClientConfig {
     pub genesis_file: PathBuf,
     /// The member's client key, or the operator's key.
     pub key_file: PathBuf,
+    /// The `host:port` of an observer, from which streams, blocks and statements are read.
+    pub observer_address: Option<String>,
     /// Whether the member never reuses a `TxId`. If it does, a copy with another `UETR` pays again.
     #[serde(default = "get_default_uniqueness", skip_serializing_if = "bool::clone")]
     pub unique_transaction_id: bool,
@@ -36,6 +38,8 @@ pub struct ClientConfig {
 pub struct CsvConfig {
     /// Accepts ids that a spreadsheet may have rewritten, like `--intact-ids`.
     pub intact_ids: bool,
+    /// Pays a row that is the sum of the others, like `--no-total-rows`.
+    pub no_total_rows: bool,
     /// The columns that have no effect, like `--ignore-column`.
     pub ignored_columns: Vec<String>,
     /// The columns that the creditor receives, like `--payload-column`.
@@ -78,6 +82,7 @@ impl ClientConfig {
             format_version: version::FORMAT_VERSION,
             genesis_file,
             key_file,
+            observer_address: None,
             unique_transaction_id: get_default_uniqueness(),
             csv,
         }

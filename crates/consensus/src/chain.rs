@@ -241,18 +241,14 @@ impl Chain {
 #[cfg(test)]
 mod tests {
     use pelham_crypto::ring::Tag;
-    use pelham_types::{MemberSet, peer_protocol::MAX_RESPONSE_BLOCKS};
+    use pelham_types::peer_protocol::MAX_RESPONSE_BLOCKS;
 
     use super::*;
 
     struct NoBatches;
 
     impl BatchView for NoBatches {
-        fn list_speculative(&self, _: Round, _: MemberSet) -> Vec<BatchId> {
-            Vec::new()
-        }
-
-        fn list_proposable(&self, _: Round, _: MemberSet) -> Vec<BatchId> {
+        fn list_proposable(&self, _: Round) -> Vec<BatchId> {
             Vec::new()
         }
 

@@ -3,9 +3,10 @@
 //! Every validator proposes anonymously in every round, and the lowest valid election tag wins.
 //! A validator in round r:
 //!
-//! 1. entered r on a notarization for r - 1, and proposes at once;
+//! 1. entered r on a notarization for r - 1, and proposes as soon as the ACKs that came with
+//!    its votes are in;
 //! 2. collects proposals until every reachable validator has sent one, or until a grace period
-//!    after q - k have, and briefly waits for the fsync of the batches that came with them;
+//!    after q - 2k have, and briefly waits for the fsync of the batches that came with them;
 //! 3. casts its first vote: for a proposal that has f + k + 1 votes, or f + 1 and the lowest known
 //!    tag, even during collection, and otherwise for the lowest valid tag;
 //! 4. also votes for every other proposal that has f + k + 1 votes, or f + 1 and a tag no higher
@@ -29,23 +30,25 @@ mod election;
 mod engine;
 mod extension;
 mod shares;
-mod speculation;
 mod voter;
 
 pub use chain::Chain;
+pub use election::count_min_participants;
 pub use engine::{Consensus, FINALIZE_WINDOW_ROUNDS, Record, Step, StepContext};
 pub use shares::ShareSet;
 
-use pelham_types::{BatchId, Block, MemberSet, Round};
+use pelham_types::{BatchId, Block, Round};
 
 /// What consensus needs to know about the dissemination of batches.
 pub trait BatchView {
     /// Returns, in ascending order, the unsettled batches that are proposable and that a block of
     /// `round` may include.
-    fn list_proposable(&self, round: Round, unresponsive: MemberSet) -> Vec<BatchId>;
+    fn list_proposable(&self, round: Round) -> Vec<BatchId>;
 
-    /// Returns those batches, and the ones that voters will probably, but not certainly, find available.
-    fn list_speculative(&self, round: Round, unresponsive: MemberSet) -> Vec<BatchId>;
+    /// Returns whether some digest of each of `block`'s batch names is known to be available.
+    fn has_available_names(&self, block: &Block) -> bool {
+        self.resolve_batches(block).is_some()
+    }
 
     /// Returns `block`'s batches, if each is known to be available.
     fn resolve_batches(&self, block: &Block) -> Option<Vec<BatchId>>;

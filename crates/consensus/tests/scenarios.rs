@@ -481,6 +481,39 @@ fn first_vote_waits_briefly_for_unsynced_batches() {
 }
 
 #[test]
+fn proposal_waits_for_acks_until_they_arrive_or_the_delay_ends() {
+    for (is_still_awaiting, expected_counts) in [(false, [1, 0]), (true, [0, 1])] {
+        let (mut scenario, proposals) = vote_for_lowest_tag();
+        scenario.is_awaiting_acks = true;
+        scenario.receive_votes(0..3, &proposals[0]);
+        assert_eq!(scenario.take_step(1), Sent::default());
+        let end_us = scenario.now_us + TIMEOUTS.ack_wait_us;
+        assert!(scenario.consensus.iter_timers_us().any(|at_us| at_us == end_us));
+        scenario.is_awaiting_acks = is_still_awaiting;
+        let delays_us = [TIMEOUTS.ack_wait_us - 1, 1];
+        assert_eq!(delays_us.map(|it| scenario.take_step(it).proposals.len()), expected_counts);
+    }
+}
+
+#[test]
+fn validator_that_lacks_the_batches_of_over_f_plus_k_proposals_waits_to_adopt() {
+    for (invalid_count, is_waiting) in [(2, false), (3, true)] {
+        let mut scenario = Scenario::new();
+        for peer in 0..invalid_count {
+            let proposal =
+                scenario.build_proposal(peer, scenario.get_genesis(), 0, &[BATCH_OF_ROUND_0]);
+            scenario.receive_message(peer, ConsensusMessage::Proposal(proposal));
+        }
+        let valid = scenario.receive_proposals(invalid_count..5);
+        if is_waiting {
+            assert_eq!(scenario.take_step(0).votes, []);
+            assert_eq!(scenario.take_step(TIMEOUTS.collection_us - 1).votes, []);
+        }
+        assert_eq!(scenario.take_step(1).votes, valid[..1]);
+    }
+}
+
+#[test]
 fn first_vote_waits_for_no_batch_if_the_round_lacks_spare_validators() {
     let mut scenario = Scenario { has_unsynced_batches: true, ..Scenario::new() };
     let proposals = scenario.receive_proposals(0..3);

@@ -2,7 +2,7 @@
 //!
 //! The construction is SIV under a key for each transfer. The synthetic IV is a salted commitment
 //! to the plaintext, so two plaintexts never share a keystream, and every reader that accepts an
-//! envelope gets the same plaintext. `docs/privacy.md` specifies the bytes.
+//! envelope gets the same plaintext. `docs/internals/cryptography.md` specifies the bytes.
 
 use aes::Aes256Enc;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha512};
 use zeroize::Zeroizing;
 
+use crate::hash_lanes::hash_pairs;
 use crate::signature::{PublicKey, SigningKey};
 use crate::{CryptoError, Digest, hash_bytes, hash_each};
 
@@ -210,12 +211,14 @@ impl<'a> Envelope<'a> {
 pub fn seal_payloads(requests: &[SealRequest<'_>], output: &mut Vec<u8>) -> Vec<PayloadDigests> {
     let plaintext_hashes = hash_each(&Vec::from_iter(requests.iter().map(|x| x.plaintext)));
     output.reserve(requests.iter().map(|x| x.plaintext.len() + x.count_overhead_bytes()).sum());
-    let append_envelope = |(request, plaintext_hash): (&SealRequest<'_>, &Digest)| {
+    let transfer_keys =
+        Vec::from_iter(requests.iter().map(|x| x.creditor.1.derive_transfer_key(&x.context)));
+    let salts = Vec::from_iter(transfer_keys.iter().map(TransferKey::derive_salt));
+    let commitments = hash_each_pair(COMMITMENT_KEY, &salts, &plaintext_hashes);
+    let append_envelope = |(index, request): (usize, &SealRequest<'_>)| {
         let SealRequest { plaintext, trailer, context, debtor_key_index, creditor, supervisor } =
             request;
-        let transfer_key = creditor.1.derive_transfer_key(context);
-        let salt = transfer_key.derive_salt();
-        let commitment = hash_pair(COMMITMENT_KEY, &salt, plaintext_hash);
+        let (transfer_key, commitment) = (&transfer_keys[index], commitments[index]);
         let key_indexes = KeyIndexes {
             debtor: *debtor_key_index,
             creditor: creditor.0,
@@ -231,18 +234,17 @@ pub fn seal_payloads(requests: &[SealRequest<'_>], output: &mut Vec<u8>) -> Vec<
         output.extend_from_slice(plaintext);
         output.extend_from_slice(trailer);
         transfer_key.apply_keystream(&commitment, &mut output[ciphertext_start..]);
-        ((salt, commitment), body_start..output.len())
+        body_start..output.len()
     };
-    let (commitments, body_ranges): (Vec<_>, Vec<_>) =
-        requests.iter().zip(&plaintext_hashes).map(append_envelope).unzip();
+    let body_ranges = Vec::from_iter(requests.iter().enumerate().map(append_envelope));
     let body_hashes = hash_each(&Vec::from_iter(body_ranges.into_iter().map(|x| &output[x])));
-    (plaintext_hashes.into_iter().zip(commitments).zip(body_hashes))
-        .map(|((plaintext_hash, (salt, commitment)), body_hash)| PayloadDigests {
-            envelope_hash: hash_pair(ENVELOPE_KEY, &commitment, &body_hash),
-            plaintext_hash,
-            opening: PayloadOpening { salt, body_hash },
-        })
-        .collect()
+    let envelope_hashes = hash_each_pair(ENVELOPE_KEY, &commitments, &body_hashes);
+    let build_digests = |index: usize| PayloadDigests {
+        envelope_hash: envelope_hashes[index],
+        plaintext_hash: plaintext_hashes[index],
+        opening: PayloadOpening { salt: salts[index], body_hash: body_hashes[index] },
+    };
+    (0..requests.len()).map(build_digests).collect()
 }
 
 /// Decrypts each of `requests`. A result is `None` if it does not match the envelope's commitment.
@@ -263,9 +265,9 @@ pub fn open_envelopes(
     };
     let candidates: Vec<_> = requests.iter().map(decrypt_envelope).collect();
     let hashes = hash_each(&Vec::from_iter(candidates.iter().map(|x| &x.plaintext[..])));
-    (candidates.into_iter().zip(hashes).zip(requests))
-        .map(|((candidate, hash), (envelope, ..))| {
-            let commitment = hash_pair(COMMITMENT_KEY, &candidate.salt, &hash);
+    let salts = Vec::from_iter(candidates.iter().map(|candidate| candidate.salt));
+    (candidates.into_iter().zip(hash_each_pair(COMMITMENT_KEY, &salts, &hashes)).zip(requests))
+        .map(|((candidate, commitment), (envelope, ..))| {
             // `Hash` compares in constant time.
             (blake3::Hash::from(commitment.0) == envelope.commitment.0).then_some(candidate)
         })
@@ -276,8 +278,7 @@ pub fn open_envelopes(
 pub fn hash_envelopes(envelopes: &[&[u8]]) -> Vec<Digest> {
     let (commitments, bodies): (Vec<_>, Vec<_>) =
         envelopes.iter().map(|envelope| split_envelope(envelope)).unzip();
-    let pairs = commitments.iter().zip(hash_each(&bodies));
-    pairs.map(|(commitment, body_hash)| hash_pair(ENVELOPE_KEY, commitment, &body_hash)).collect()
+    hash_each_pair(ENVELOPE_KEY, &commitments, &hash_each(&bodies))
 }
 
 /// Returns the commitment and the body. Bytes that are too short for a commitment get their hash
@@ -291,6 +292,12 @@ fn split_envelope(envelope: &[u8]) -> (Digest, &[u8]) {
 
 fn hash_pair(key: &[u8; 32], first: &Digest, second: &Digest) -> Digest {
     Digest(blake3::keyed_hash(key, [first.0, second.0].as_flattened()).into())
+}
+
+/// Returns [`hash_pair`] for each index, using SIMD across them.
+fn hash_each_pair(key: &[u8; 32], firsts: &[Digest], seconds: &[Digest]) -> Vec<Digest> {
+    let pairs = firsts.iter().zip(seconds).map(|(first, second)| [first.0, second.0]);
+    hash_pairs(key, &Vec::from_iter(pairs))
 }
 
 /// Returns the keyed BLAKE3 hash of `label` and `parts`, which are at most a context and a digest.

@@ -1,7 +1,6 @@
 //! BLAKE3 with SIMD across inputs. The library uses it only across the chunks of one input, so it
 //! leaves most lanes idle for inputs below 16 KiB.
 
-use blake3::hazmat::{Mode, merge_subtrees_non_root, merge_subtrees_root};
 use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
 use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter, OUT_LEN};
 
@@ -110,6 +109,27 @@ pub(crate) fn hash_items<Item>(
     digests
 }
 
+/// Returns the keyed hash of each of `pairs`.
+pub(crate) fn hash_pairs(key: &[u8; 32], pairs: &[[[u8; OUT_LEN]; 2]]) -> Vec<Digest> {
+    let key = (&words_from_le_bytes_32(key), KEYED_HASH);
+    compress_pairs(key, CHUNK_START | CHUNK_END | ROOT, pairs).into_iter().map(Digest).collect()
+}
+
+/// Returns the compression of each of `pairs`, as one block with `flags`.
+fn compress_pairs(
+    key: (&[u32; 8], u8),
+    flags: u8,
+    pairs: &[[[u8; OUT_LEN]; 2]],
+) -> Vec<[u8; OUT_LEN]> {
+    let run = BlockRun { chunk_index: 0, block_count: 1, first_flags: flags, last_flags: 0 };
+    let (mut outputs, mut lane_outputs) = (Vec::with_capacity(pairs.len()), Default::default());
+    for lanes in pairs.chunks(LANE_COUNT) {
+        run.compress_lanes(key, lanes.iter().map(|pair| pair.as_flattened()), &mut lane_outputs);
+        outputs.extend_from_slice(&lane_outputs[..lanes.len()]);
+    }
+    outputs
+}
+
 fn hash_inputs(key: Option<&[u8; 32]>, inputs: &[&[u8]]) -> Vec<Digest> {
     let is_batched =
         |input: &[u8]| inputs.len() >= 4 && (1..LANE_COUNT * CHUNK_LEN).contains(&input.len());
@@ -126,16 +146,15 @@ fn hash_inputs(key: Option<&[u8; 32]>, inputs: &[&[u8]]) -> Vec<Digest> {
             chunks.push(InputChunk { run, bytes, end_flags, output_index: chunks.len() });
         }
     }
-    let chunk_outputs = hash_chunks(key, chunks);
-    let mut remaining_outputs = &chunk_outputs[..];
-    let finish_input = |input: &&[u8]| {
-        if !is_batched(input) {
-            let hash = key.map_or_else(|| blake3::hash(input), |x| blake3::keyed_hash(x, input));
-            return Digest(hash.into());
+    let mode = key.map_or((IV, 0), |key| (words_from_le_bytes_32(key), KEYED_HASH));
+    let batched = inputs.iter().filter(|input| is_batched(input));
+    let node_counts = batched.map(|input| input.len().div_ceil(CHUNK_LEN)).collect();
+    let mut roots = merge_nodes(mode, hash_chunks(mode, chunks), node_counts).into_iter();
+    let finish_input = |input: &&[u8]| match is_batched(input) {
+        true => Digest(roots.next().expect("each batched input has a root")),
+        false => {
+            Digest(key.map_or_else(|| blake3::hash(input), |x| blake3::keyed_hash(x, input)).into())
         }
-        let nodes;
-        (nodes, remaining_outputs) = remaining_outputs.split_at(input.len().div_ceil(CHUNK_LEN));
-        Digest(merge_nodes(nodes, true, key.map_or(Mode::Hash, Mode::KeyedHash)))
     };
     inputs.iter().map(finish_input).collect()
 }
@@ -164,8 +183,10 @@ impl InputChunk<'_> {
     }
 }
 
-fn hash_chunks(key: Option<&[u8; 32]>, mut chunks: Vec<InputChunk<'_>>) -> Vec<[u8; OUT_LEN]> {
-    let (key, mode_flags) = key.map_or((IV, 0), |key| (words_from_le_bytes_32(key), KEYED_HASH));
+fn hash_chunks(
+    (key, mode_flags): ([u32; 8], u8),
+    mut chunks: Vec<InputChunk<'_>>,
+) -> Vec<[u8; OUT_LEN]> {
     let (mut outputs, mut lane_outputs) = (vec![[0; OUT_LEN]; chunks.len()], Default::default());
     chunks.sort_unstable_by_key(|chunk| chunk.run);
     let groups = chunks.chunk_by(|left, right| left.run == right.run);
@@ -179,17 +200,37 @@ fn hash_chunks(key: Option<&[u8; 32]>, mut chunks: Vec<InputChunk<'_>>) -> Vec<[
     outputs
 }
 
-/// Returns the top node of the tree over the chunks' `nodes`.
-fn merge_nodes(nodes: &[[u8; OUT_LEN]], is_root: bool, mode: Mode) -> [u8; OUT_LEN] {
-    if let [node] = nodes {
-        return *node;
+/// Returns the root of each input. `nodes` has the nodes of their chunks, as many as `node_counts` says.
+/// Each level pairs adjacent nodes, and an unpaired last one moves up.
+fn merge_nodes(
+    (key, mode_flags): ([u32; 8], u8),
+    mut nodes: Vec<[u8; OUT_LEN]>,
+    mut node_counts: Vec<usize>,
+) -> Vec<[u8; OUT_LEN]> {
+    while nodes.len() > node_counts.len() {
+        // Only the last pair of an input has the root flag.
+        let (mut pairs, mut targets) = ([Vec::new(), Vec::new()], [Vec::new(), Vec::new()]);
+        let (mut remaining, mut parents) = (&nodes[..], Vec::with_capacity(nodes.len()));
+        for count in &mut node_counts {
+            let (own_nodes, class);
+            ((own_nodes, remaining), class) =
+                (remaining.split_at(*count), usize::from(*count == 2));
+            for children in own_nodes.chunks(2) {
+                if let [left, right] = *children {
+                    pairs[class].push([left, right]);
+                    targets[class].push(parents.len());
+                }
+                parents.push(children[0]);
+            }
+            *count = count.div_ceil(2);
+        }
+        for (class, flags) in [PARENT, PARENT | ROOT].into_iter().enumerate() {
+            let outputs = compress_pairs((&key, mode_flags), flags, &pairs[class]);
+            targets[class].iter().zip(outputs).for_each(|(&index, node)| parents[index] = node);
+        }
+        nodes = parents;
     }
-    let (left, right) = nodes.split_at(nodes.len().next_power_of_two() / 2);
-    let (left, right) = (merge_nodes(left, false, mode), merge_nodes(right, false, mode));
-    match is_root {
-        true => merge_subtrees_root(&left, &right, mode).into(),
-        false => merge_subtrees_non_root(&left, &right, mode),
-    }
+    nodes
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@
 //! | [`erasure`] | Reed-Solomon chunks under a Merkle root |
 //! | [`envelope`] | payload encryption: X25519, and AES-256-CTR with a BLAKE3 synthetic IV |
 //!
-//! `docs/cryptography.md` specifies every encoding, equation and domain separator.
+//! `docs/internals/cryptography.md` specifies every encoding, equation and domain separator.
 
 #[macro_use]
 mod encoding;

@@ -14,7 +14,8 @@ const WORD_RESIDUE: u64 = 59;
 const PRIME: u64 = WORD_RESIDUE.wrapping_neg();
 
 /// Whoever chooses two digests without knowing this key or its hashes causes a collision with a
-/// probability of at most 2^-64, unless all four words are congruent, which is a collision of BLAKE3.
+/// probability of at most 1 / (2^64 - 59), unless all four words are congruent. Finding two such
+/// digests is as hard as finding a collision of BLAKE3.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShortHashKey([u64; 3]);
 

@@ -196,6 +196,7 @@ fn main() {
         ("120 accounts, 1 transfer", 120, 4, transfer, 1, none),
         ("10,000 x 18, 1 transfer", 10_000, 18, transfer, 1, none),
         ("120 accounts, transfers", 120, 4, transfer, 2000, none),
+        ("large blocks of transfers", 120, 4, transfer, 20_000, none),
         ("10,000 x 18, transfers", 10_000, 18, transfer, 2000, none),
         ("two phases, none left open", 120, 4, RESERVATION, 2000, none),
         ("two phases, 600,000 reserved", 120, 4, RESERVATION, 2000, (RESERVATION, 600_000)),

@@ -4,10 +4,12 @@
 //! logarithmic number of reads, and proves that a page omits nothing. Within a block, a bitmap
 //! names the groups of the entry table to read.
 
+use pelham_crypto::merkle::{PartialTree, SparseTree};
 use pelham_types::{
-    AccountActivity, AccountId, EntryRange, Height,
+    AccountActivity, AccountId, BucketCounts, BucketProof, Entry, EntrySelection, EntrySet, Height,
+    StateProof,
     client_protocol::{
-        AccountPage, BlockEntries, CertifiedState, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
+        AccountBlock, AccountPage, CertifiedState, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
     },
 };
 
@@ -15,28 +17,30 @@ use crate::{
     Store,
     error::Result,
     history::{BlockSummary, GROUP_ENTRIES, RECORDS_NAME, create_damage_error},
-    receipts::join_positions,
 };
 
-/// A range includes up to this many entries of other accounts, which are shorter than a proof.
-const MAX_RANGE_GAP: u32 = 5;
+/// The most entries that share a proof. A client that keeps one of them keeps all.
+const MAX_SET_ENTRIES: usize = 64;
 /// One read includes up to this many entries of groups that are not needed.
 const MAX_READ_GAP: u32 = 4 * GROUP_ENTRIES;
 /// The most bytes in a page's blocks. The proofs of its two ends fit in the rest of a message.
 const MAX_PAGE_BYTES: usize = 2 << 20;
+/// The same for a page of one block, which the client would otherwise read whole.
+const MAX_BLOCK_BYTES: usize = 2 * MAX_PAGE_BYTES;
 
 impl Store {
-    /// Returns `account`'s entries from `first_height` up to the certified height, the page limits
+    /// Returns the entries of `selection` from `first_height` up to the certified height, the page limits
     /// or the first block after which `is_time_up` holds.
     ///
     /// Returns `None` if the first block must be read whole: it is not certified, its parent has
     /// header version 1, it creates the account, or it exceeds the limits.
     pub fn read_account_page(
         &self,
-        account: AccountId,
+        selection: impl Into<EntrySelection>,
         first_height: Height,
         is_time_up: impl Fn() -> bool,
     ) -> Result<Option<AccountPage>> {
+        let selection @ EntrySelection { account, .. } = selection.into();
         let page = self.read_if_certified(first_height, || {
             let Some(state) = self.load_state((first_height - 1).max(1), account)? else {
                 return Ok(None);
@@ -52,15 +56,13 @@ impl Store {
                 let (height, next_count) =
                     self.find_next_change(account, count, last_height, certified_height)?;
                 last_height = height - 1;
-                let added_count = next_count.zip(count).map_or(0, |(next, count)| next - count);
-                if !(1..=MAX_PAGE_ENTRIES as u64).contains(&added_count) {
+                if next_count.zip(count).is_none_or(|(next, count)| next == count) {
                     break;
                 }
                 let summary = self.history.read_summary(height)?;
-                let Some(ranges) = self.prove_account_entries(&summary, account)? else { break };
-                let block = BlockEntries { proof: self.load_header_proof(summary.header)?, ranges };
-                size_bytes += borsh::object_length(&block).unwrap_or(MAX_PAGE_BYTES);
-                if size_bytes > MAX_PAGE_BYTES {
+                let Some(block) = self.read_account_block(&summary, selection)? else { break };
+                size_bytes += borsh::object_length(&block).unwrap_or(MAX_BLOCK_BYTES);
+                if size_bytes > if blocks.is_empty() { MAX_BLOCK_BYTES } else { MAX_PAGE_BYTES } {
                     break;
                 }
                 blocks.push(block);
@@ -129,32 +131,72 @@ impl Store {
         Ok(change)
     }
 
-    /// Returns ranges that cover `account`'s entries in one block, if it has a table.
-    fn prove_account_entries(
+    /// Returns the account's entries in one block, if it has a table and they fit in a page.
+    fn read_account_block(
         &self,
         summary: &BlockSummary,
-        account: AccountId,
-    ) -> Result<Option<Vec<EntryRange>>> {
-        if let Some(block) = self.get_cached_block(summary.header.height) {
-            let own_entries = (0..).zip(&block.entries).filter(|x| x.1.has_party(account));
-            let positions = Vec::from_iter(own_entries.map(|(position, _)| position));
-            let ranges = join_positions(&positions, MAX_RANGE_GAP);
-            return Ok(Some(ranges.map(|range| block.prove_range(range)).collect()));
-        }
-        let record = self.history.read_record(summary)?;
-        let first_positions = record.list_first_positions(&summary.header, account);
-        let mut ranges = Vec::new();
-        for span in
-            first_positions.chunk_by(|first, second| second - first <= GROUP_ENTRIES + MAX_READ_GAP)
+        selection: EntrySelection,
+    ) -> Result<Option<AccountBlock>> {
+        let is_own = |(_, entry): &(u32, &Entry)| entry.has_party(selection.account);
+        let cached = self.get_cached_block(summary.header.height);
+        let proved = if let Some((block, accounts)) =
+            cached.as_ref().and_then(|block| Some((block, block.accounts.as_ref()?)))
         {
-            let groups = self.history.read_entry_groups(summary, span[0]..=span[span.len() - 1])?;
-            let Some(groups) = groups else { return Ok(None) };
-            let own_entries = groups.iter_entries().filter(|(_, entry)| entry.has_party(account));
-            let positions = Vec::from_iter(own_entries.map(|(position, _)| position));
-            ranges.extend(
-                join_positions(&positions, MAX_RANGE_GAP).map(|range| groups.prove_range(range)),
-            );
-        }
-        Ok(Some(ranges))
+            let own_entries = (0..).zip(&block.entries).filter(is_own).collect();
+            let state = accounts.state_proof.clone();
+            prove_selection(selection, own_entries, state, |_| block.tree.get_nodes())
+        } else {
+            let record = self.history.read_record(summary)?;
+            let first_positions = record.list_first_positions(&summary.header, selection.account);
+            let is_joined =
+                |first: &u32, second: &u32| second - first <= GROUP_ENTRIES + MAX_READ_GAP;
+            let mut spans = Vec::new();
+            for span in first_positions.chunk_by(is_joined) {
+                let groups =
+                    self.history.read_entry_groups(summary, span[0]..=span[span.len() - 1])?;
+                let Some(groups) = groups else { return Ok(None) };
+                spans.push((span[0], groups));
+            }
+            let own_entries =
+                spans.iter().flat_map(|x| x.1.iter_entries()).filter(is_own).collect();
+            let get_tree = |position| {
+                let (_, groups) = &spans[spans.partition_point(|span| span.0 <= position) - 1];
+                groups.find_tree(position).expect("the position is from these groups")
+            };
+            // A block with entries changes the state, so its record has that.
+            prove_selection(selection, own_entries, record.state_proof, get_tree)
+        };
+        let Some((sets, buckets)) = proved else { return Ok(None) };
+        Ok(Some(AccountBlock { proof: self.load_header_proof(summary.header)?, sets, buckets }))
     }
+}
+
+/// Proves the selected ones of an account's `entries` in a block if the block's `state` certifies their
+/// number, and otherwise all. Returns `None` if those are too many for a page.
+fn prove_selection<'a>(
+    selection: EntrySelection,
+    mut entries: Vec<(u32, &Entry)>,
+    state: Option<StateProof>,
+    get_tree: impl Fn(u32) -> &'a PartialTree,
+) -> Option<(Vec<EntrySet>, Option<Box<BucketProof>>)> {
+    let is_selected = |(_, entry): &(u32, &Entry)| selection.contains_entry(entry);
+    let build_proof = |state| {
+        let counts = BucketCounts::new(selection.account, entries.iter().map(|(_, entry)| *entry));
+        Box::new(BucketProof { counts, state })
+    };
+    let buckets = state.filter(|_| !entries.iter().all(is_selected)).map(build_proof);
+    let buckets = buckets.filter(|proof| proof.is_committed(selection.account));
+    if buckets.is_some() {
+        entries.retain(is_selected);
+    }
+    let build_set = |set: &[(u32, &Entry)]| {
+        let (positions, entries): (Vec<_>, _) = set.iter().map(|&(x, entry)| (x, *entry)).unzip();
+        EntrySet {
+            merkle_proof: SparseTree::prove_leaves(&positions, &get_tree),
+            positions,
+            entries,
+        }
+    };
+    (entries.len() <= MAX_PAGE_ENTRIES)
+        .then(|| (entries.chunks(MAX_SET_ENTRIES).map(build_set).collect(), buckets))
 }

@@ -1,62 +1,25 @@
 //! What the archive's threads have found, for the tasks that depend on it.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
-
-use pelham_types::Height;
-
-use crate::{LossState, error::Result, history::RestoredHistory};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 /// The archive's lost segments, its reachability and its backlog.
+#[derive(Default)]
 pub struct ArchiveState {
-    restored: Arc<RestoredHistory>,
+    lost_segment_count: AtomicU64,
     has_backlog: AtomicBool,
     is_freeing_space: AtomicBool,
     is_unreachable: AtomicBool,
 }
 
 impl ArchiveState {
-    pub(crate) fn new(restored: Arc<RestoredHistory>) -> Self {
-        let (has_backlog, is_freeing_space, is_unreachable) = Default::default();
-        Self { restored, has_backlog, is_freeing_space, is_unreachable }
-    }
-
-    /// Returns the state of an archived segment, or `None` if it is not known to be lost.
-    pub fn get_loss_state(&self, series_name: &str, index: u32) -> Option<LossState> {
-        self.restored.get_progress().lost_segments.get_state(series_name, index)
-    }
-
-    /// Returns the first segment index of a series, at or above `index`, that is not lost.
-    pub fn find_intact_segment(&self, series_name: &str, index: u32) -> u32 {
-        self.restored.get_progress().lost_segments.find_intact_index(series_name, index)
-    }
-
-    /// Returns the name of the replaced segment to which the archive object `key` belongs, if any.
-    pub(crate) fn find_replaced_segment(&self, key: &str) -> Option<String> {
-        let (name, _) = key.rsplit('/').next()?.rsplit_once(".part")?;
-        let state = self.restored.get_progress().lost_segments.get_file_state(name);
-        (state == Some(LossState::Replaced)).then(|| name.into())
-    }
-
-    /// Records that an archived segment is lost, or is intact again. That takes effect even if it
-    /// cannot be made durable.
-    pub fn set_segment_lost(&self, series_name: &str, index: u32, is_lost: bool) -> Result<()> {
-        let state = is_lost.then_some(LossState::Detected);
-        Ok(self.restored.update_lost_segments(|segments| {
-            segments.set_state(series_name, index..index + 1, state);
-        })?)
-    }
-
-    /// Returns the number of lost segments that no finished pass covers.
+    /// Returns the number of lost segments whose heights are not all restored.
     pub fn count_lost_segments(&self) -> u64 {
-        self.restored.get_progress().lost_segments.count_unreplaced_segments()
+        self.lost_segment_count.load(Ordering::Relaxed)
     }
 
-    /// Returns the last height whose chunks a lost segment may have held, or 0.
-    pub fn get_last_restored_height(&self) -> Height {
-        self.restored.get_progress().last_height
+    /// Sets the result of [`Self::count_lost_segments`].
+    pub fn set_lost_segment_count(&self, count: u64) {
+        self.lost_segment_count.store(count, Ordering::Relaxed);
     }
 
     /// Returns whether the archive holds segments, and did not answer the latest check.
@@ -76,8 +39,7 @@ impl ArchiveState {
         self.has_backlog.load(Ordering::Relaxed) || self.is_freeing_space()
     }
 
-    /// Returns whether the disk is nearly full, and segments are moving. Unlike a backlog, that ends
-    /// with an outage, so a catch-up may wait for it.
+    /// Returns whether a catch-up must wait for the archiver, because the disk is nearly full.
     pub fn is_freeing_space(&self) -> bool {
         self.is_freeing_space.load(Ordering::Relaxed)
     }

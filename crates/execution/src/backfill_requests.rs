@@ -8,7 +8,8 @@ use pelham_types::{
 };
 
 use crate::{
-    MAX_RESPONSE_BYTES, ResponseBudget, Store, error::Result, peer_requests::MAX_READ_BYTES,
+    MAX_RESPONSE_BYTES, ResponseBudget, Store, StoredBatch, error::Result,
+    peer_requests::MAX_READ_BYTES,
 };
 
 impl Store {
@@ -42,19 +43,28 @@ impl Store {
         let mut budget = ResponseBudget::new(MAX_RESPONSE_BYTES);
         let mut bodies = Vec::new();
         for height in heights.clone() {
-            let record = self.history.read_record(&self.history.read_summary(height)?)?;
+            let summary = self.history.read_summary(height)?;
+            let record = self.history.read_record(&summary)?;
             let block = Arc::new(record.to_full_block());
             if !budget.try_spend_value(&block) {
                 break;
             }
+            // An observer asks for every new block, whose records in the log also hold chunks.
+            let add_cached = |batch: StoredBatch| StoredBatch {
+                cached: self.pending.get_batch(&batch.id).and_then(|pending| pending.cached),
+                ..batch
+            };
             let stored: Vec<_> = (record.list_batches().into_iter().skip(skipped_count))
-                .take_while(|batch| read_budget.try_spend(batch.location.get_length()))
+                .map(add_cached)
+                .take_while(|x| {
+                    x.cached.is_some() || read_budget.try_spend(x.location.get_length())
+                })
                 .collect();
-            let batches: Vec<_> =
-                (self.load_leading_batches(height, &stored, MAX_READ_BYTES)?.iter())
-                    .map(|hashed| hashed.batch.clone())
-                    .take_while(|batch| budget.try_spend_value(batch))
-                    .collect();
+            let result = self.load_leading_batches(summary.source, &stored, MAX_READ_BYTES);
+            let batches: Vec<_> = (self.watch_log_read(height, result)?.iter())
+                .map(|hashed| hashed.batch.clone())
+                .take_while(|batch| budget.try_spend_value(batch))
+                .collect();
             let is_complete =
                 std::mem::take(&mut skipped_count) + batches.len() == block.batches.len();
             bodies.push((block, batches));

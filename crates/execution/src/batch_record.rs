@@ -154,7 +154,7 @@ fn append_bundle(buffer: &mut Vec<u8>, digest: &Digest, bundle: &Bundle, chunk: 
         for integer in [flagged_length, creditor.0.into(), amount.cast_unsigned()] {
             leb128::write::unsigned(buffer, integer).expect("writing to a Vec cannot fail");
         }
-        append_value(buffer, id);
+        buffer.extend_from_slice(id.as_bytes());
         let flags = instruction.get_flags();
         buffer.extend((!bundle.is_legacy()).then_some(flags));
         instruction.write_flagged_fields(flags, buffer).expect("writing to a Vec cannot fail");
@@ -189,8 +189,9 @@ fn decode_entry(bytes: &mut &[u8]) -> io::Result<Entry> {
             (AccountId(decode_integer(bytes)?), decode_integer::<u64>(bytes)?.cast_signed());
         let id = BorshDeserialize::deserialize(bytes)?;
         let flags = if submitted_at_ms.is_some() { u8::deserialize(bytes)? } else { 0 };
-        let fields = (id, creditor, Instruction::NO_CURRENCY, amount, payload_length);
-        let instruction = Instruction::read_flagged_fields(fields, flags, bytes)?;
+        let mut instruction =
+            Instruction { id, creditor, amount, payload_length, ..Instruction::BLANK };
+        instruction.read_flagged_fields(flags, bytes)?;
         let currency = match instructions.last() {
             Some(previous) if flagged_length & 1 == 0 => previous.currency,
             _ => BorshDeserialize::deserialize(bytes)?,

@@ -10,7 +10,9 @@ use pelham_storage::{IdIndex, IdLookup, StagedEntries, StorageError};
 use pelham_types::{BatchId, BlockId, FullBlock, HashedBatch, Header, Height};
 
 use crate::{
-    error::Result, executed_block::iter_batches, recent_batches::RecentBatches,
+    error::Result,
+    executed_block::{BundleIndex, iter_batches},
+    recent_batches::RecentBatches,
     replay::get_index_id,
 };
 
@@ -22,6 +24,7 @@ pub struct PreparedBlock {
     /// The state after the block.
     pub ledger: Ledger,
     pub execution: Execution,
+    pub bundle_index: BundleIndex,
     pub new_ids: StagedEntries,
     /// The batches that were not skipped, in ascending order.
     pub batch_ids: Vec<BatchId>,
@@ -79,6 +82,7 @@ impl Branch {
         index.committed.stage_new_ids(&mut new_ids, &derived_ids, first_sequence);
         let executed_batches = RecentBatches::from_execution(&contents, &execution);
         self.0.push_back(PreparedBlock {
+            bundle_index: BundleIndex::new(&execution, &contents),
             ledger,
             execution,
             new_ids,

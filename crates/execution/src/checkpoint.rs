@@ -12,7 +12,7 @@ use pelham_types::{BlockId, Height, Network, ValidatorIndex, wire};
 use crate::{
     StoreError,
     error::Result,
-    history::{BackfillProgress, Totals},
+    history::{CopyMap, Totals},
 };
 
 /// The name of the ID index, whose checkpoint is the store's.
@@ -169,7 +169,7 @@ pub fn remove_initial_marker(file_system: &dyn FileSystem) -> pelham_storage::Re
 
 /// Returns whether another file shows that the store has had a checkpoint.
 pub fn requires_manifest(file_system: &dyn FileSystem) -> pelham_storage::Result<bool> {
-    Ok(read_copy(file_system)?.is_some() || BackfillProgress::read_file(file_system)?.is_some())
+    Ok(read_copy(file_system)?.is_some() || CopyMap::read_file(file_system)?.is_some())
 }
 
 /// Returns the error for a store that [requires](requires_manifest) a manifest, and has none.

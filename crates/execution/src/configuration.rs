@@ -22,6 +22,8 @@ impl Store {
         if configuration.height > height {
             return Ok(None);
         }
+        // This thread may block, unlike those that build the subscribers' deltas.
+        configuration.get_parts();
         let proofs = self.get_state_proof(height)?.zip(self.get_header_proof(height)?);
         Ok(proofs.map(|(state_proof, proof)| CertifiedConfiguration {
             configuration,

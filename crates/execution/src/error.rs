@@ -26,8 +26,7 @@ pub enum StoreError {
     Storage(#[from] StorageError),
     #[error(transparent)]
     UpgradeRequired(#[from] UpgradeRequired),
-    /// A pass could not read a block because of an I/O error that shows no damage. No write has
-    /// failed, so the pass may resume.
+    /// A read has failed that the fetcher needs for `height`. No write has, so it may start again.
     #[error("cannot read height {height}: {cause}")]
     BlockReadFailed { height: Height, cause: Box<StoreError> },
     #[error(
@@ -73,14 +72,23 @@ impl StoreError {
     pub fn is_expected(&self) -> bool {
         matches!(self, Self::LogNotAttached | Self::Storage(StorageError::NotBackfilled))
     }
-}
 
-impl StoreError {
     /// Returns whether this is a local I/O error that shows no damage, such as `EACCES`.
     pub fn is_non_media_io_error(&self) -> bool {
-        matches!(
-            self,
-            Self::Storage(error @ StorageError::Io { .. }) if error.get_unreadable_file().is_none()
-        )
+        matches!(self, Self::Storage(error @ StorageError::Io { .. }) if !error.is_data_loss())
+    }
+
+    /// Calls [`StorageError::is_data_loss`].
+    pub(crate) fn is_data_loss(&self) -> bool {
+        matches!(self, Self::Storage(error) if error.is_data_loss())
+    }
+
+    /// Returns whether the archive has not answered.
+    pub(crate) fn is_archive_failure(&self) -> bool {
+        matches!(self, Self::Storage(error @ StorageError::Archive(_)) if !error.is_damage())
+    }
+
+    pub(crate) fn into_read_failure(self, height: Height) -> Self {
+        Self::BlockReadFailed { height, cause: self.into() }
     }
 }

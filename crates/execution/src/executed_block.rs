@@ -26,7 +26,7 @@ pub struct ExecutedBlock {
     pub bundles: Vec<ExecutedBundle>,
     /// The accounts after the block, unless it was rebuilt from the history.
     pub(crate) accounts: Option<Accounts>,
-    tree: MerkleTree,
+    pub(crate) tree: MerkleTree,
     /// For each entry of a bundle, the range of its stored payload within its bundle's payloads.
     payload_ranges: Vec<Range<u32>>,
 }
@@ -89,17 +89,17 @@ impl PayloadCommitment {
     }
 }
 
-impl ExecutedBlock {
-    /// Combines `execution` with the `batches` that it executed, and the `ledger` after it.
-    pub(crate) fn new(
-        execution: Execution,
-        batches: &[Arc<HashedBatch>],
-        ledger: Option<&Ledger>,
-    ) -> Self {
-        let Execution { header, entries, tree, outcomes, state_proof, .. } = execution;
-        let accounts = ledger.map(|ledger| ledger.get_accounts(state_proof));
-        let mut outcomes = outcomes.iter();
-        let mut payload_ranges = Vec::with_capacity(entries.len());
+/// The fields of an [`ExecutedBlock`] that follow from its instructions.
+pub(crate) struct BundleIndex {
+    bundles: Vec<ExecutedBundle>,
+    payload_ranges: Vec<Range<u32>>,
+}
+
+impl BundleIndex {
+    /// Indexes the `batches` of `execution`, best while their instructions are in the CPU cache.
+    pub fn new(execution: &Execution, batches: &[Arc<HashedBatch>]) -> Self {
+        let (header, mut outcomes) = (&execution.header, execution.outcomes.iter());
+        let mut payload_ranges = Vec::with_capacity(outcomes.len());
         let mut bundles = Vec::new();
         for (commitment, bundle) in
             batches.iter().flat_map(|batch| PayloadCommitment::iter_bundles(header.height, batch))
@@ -121,6 +121,19 @@ impl ExecutedBlock {
                 payload_length: commitment.payload_length as u32,
             });
         }
+        Self { bundles, payload_ranges }
+    }
+}
+
+impl ExecutedBlock {
+    /// Combines `execution` with the index of the batches that it executed, and the `ledger` after it.
+    pub(crate) fn new(
+        execution: Execution,
+        BundleIndex { bundles, payload_ranges }: BundleIndex,
+        ledger: Option<&Ledger>,
+    ) -> Self {
+        let Execution { header, entries, tree, state_proof, .. } = execution;
+        let accounts = ledger.map(|ledger| ledger.get_accounts(state_proof));
         Self { header, entries, bundles, accounts, tree, payload_ranges }
     }
 
@@ -155,7 +168,8 @@ impl ExecutedBlock {
             state_proof,
             id_chain_bytes,
         };
-        is_valid.then(|| Self::new(execution, batches, None))
+        let bundle_index = is_valid.then(|| BundleIndex::new(&execution, batches))?;
+        Some(Self::new(execution, bundle_index, None))
     }
 
     /// Returns the entries at `positions` with their Merkle proof.

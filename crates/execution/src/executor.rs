@@ -6,15 +6,15 @@ use std::{
 };
 
 use pelham_ledger::Ledger;
-use pelham_storage::{IdIndex, Job, LogPosition, StorageError};
+use pelham_storage::{IdIndex, Job, Log, LogPosition, Series, StorageError};
 use pelham_types::{BlockId, CertifiedHeader, FullBlock, Header, Height};
 
 use crate::{
-    Checkpoint, ExecutedBlock, Store, StoreConfig, StoreError, StoredBatch,
+    Checkpoint, ExecutedBlock, LOG_NAME, Store, StoreConfig, StoreError, StoredBatch,
     branch::{Branch, PreparedBlock},
     checkpoint::{SavedState, write_copy},
     error::Result,
-    history::{BatchReference, HistoryWriter, MAX_CERTIFICATE_LAG_HEIGHTS},
+    history::{BatchReference, HistoryWriter, MAX_CERTIFICATE_LAG_HEIGHTS, Source},
     recent_batches::RecentBatches,
     sealing::SealingPoint,
 };
@@ -104,14 +104,12 @@ impl Executor {
         index: IdIndex,
         config: StoreConfig,
     ) -> Result<Self> {
+        let writer_id = store.file_system.generate_salt();
+        let history_writer = HistoryWriter::open(&store.history, &state, writer_id)?;
+        // This reads a certificate, so a torn one must have been removed.
         store.offer_checkpoint_snapshot(&state);
         Ok(Self {
-            history_writer: HistoryWriter::open(
-                &store.history,
-                &state,
-                store.file_system.generate_salt(),
-                &store.damage,
-            )?,
+            history_writer,
             epoch_number: store.network.epoch.get_number(),
             checkpoint_segment_index: state.replay_position.get_segment_index(),
             checkpoint_work: count_work(&state.ledger),
@@ -200,6 +198,23 @@ impl Executor {
         )?)
     }
 
+    /// Continues the log, whose replay has failed with `cause`, in a new segment, from which the next
+    /// replay starts. The checkpoint's heights keep their records, and the peers provide later ones.
+    pub(crate) fn skip_log_tail(mut self, cause: &StorageError) -> Result<()> {
+        let (store, position) = (self.store.clone(), self.state.replay_position);
+        let log = Log::open_new_segment(store.file_system.clone(), LOG_NAME, position)?;
+        self.state.replay_position = log.get_synced_position();
+        // A record may refer to the previous segment.
+        let first_index = position.get_segment_index().saturating_sub(1);
+        for index in first_index..self.state.replay_position.get_segment_index() {
+            let file_name = Series::from_log_name(LOG_NAME).get_file_name(index);
+            store.report_segment(&file_name, true, cause);
+        }
+        store.damage.report_unexecutable_batches(&[])?;
+        self.start_checkpoint()?;
+        std::iter::from_fn(|| self.take_job()).try_for_each(StoreJob::run)
+    }
+
     /// Returns the pending disk work, unless there is none or an earlier job is still running.
     /// Call it after each task.
     pub fn take_job(&mut self) -> Option<StoreJob> {
@@ -264,21 +279,10 @@ impl Executor {
         if !std::mem::replace(&mut self.has_restored_ids, true) {
             self.index.restore_retained(self.store.iter_retained_ids(height));
         }
-        if let Some(sequence) = self.skip_damage(self.store.get_first_retained_sequence(height))? {
+        if let Some(sequence) = skip_damage(self.store.get_first_retained_sequence(height))? {
             self.index.retain_values_from(sequence);
         }
         Ok(())
-    }
-
-    /// Reports the damage in the `result` of a read without which execution can continue.
-    fn skip_damage<T>(&self, result: Result<T>) -> Result<Option<T>> {
-        match result {
-            Err(StoreError::Storage(error)) if error.get_unreadable_file().is_some() => {
-                self.store.damage.report_error(&error);
-                Ok(None)
-            }
-            result => result.map(Some),
-        }
     }
 
     /// Uses the records with chunks that have arrived since the task was created.
@@ -351,7 +355,7 @@ impl Executor {
         block: &FullBlock,
         new_batches: &[StoredBatch],
     ) -> Result<Header> {
-        let contents = self.store.load_batches(block.block.round, new_batches);
+        let contents = self.store.load_leading_batches(Source::Executed, new_batches, usize::MAX);
         if matches!(contents, Err(StoreError::Storage(StorageError::Damaged { .. }))) {
             self.store.damage.report_unexecutable_batches(new_batches)?;
         }
@@ -376,8 +380,15 @@ impl Executor {
         batches: &[StoredBatch],
         prepared: PreparedBlock,
     ) -> Result<Header> {
-        let PreparedBlock { ledger, execution, new_ids, batch_ids, contents, executed_batches } =
-            prepared;
+        let PreparedBlock {
+            ledger,
+            execution,
+            bundle_index,
+            new_ids,
+            batch_ids,
+            contents,
+            executed_batches,
+        } = prepared;
         let build_reference = |batch: &StoredBatch| {
             BatchReference::new(batch, batch_ids.binary_search(&batch.id).is_err())
         };
@@ -393,14 +404,16 @@ impl Executor {
         let (history, FullBlock { block, batches: batch_ids }) = (&self.store.history, block);
         self.history_writer.append_block(
             history,
+            header.height - history.get_base_height(),
             block,
             references,
             &execution,
             &self.state.ledger,
         )?;
         self.state.totals = Some(self.history_writer.get_totals());
+        self.store.publish_id_chain(&self.state.ledger);
         self.index.publish();
-        let executed = ExecutedBlock::new(execution, &contents, Some(&self.state.ledger));
+        let executed = ExecutedBlock::new(execution, bundle_index, Some(&self.state.ledger));
         self.store.publish_block(executed, batch_ids);
         Ok(header)
     }
@@ -421,7 +434,7 @@ impl Executor {
             return Ok(());
         }
         let Store { history, network, .. } = &*self.store;
-        let summary = self.skip_damage(history.read_summary(height).map_err(Into::into))?;
+        let summary = skip_damage(history.read_summary(height).map_err(Into::into))?;
         let Some(own_header) = summary.map(|summary| summary.header) else { return Ok(()) };
         if own_header != certified.header {
             let [own_digest, certified_digest] =
@@ -437,6 +450,11 @@ impl Executor {
         }
         Ok(())
     }
+}
+
+/// Ignores the damage in the `result` of a read without which execution can continue.
+fn skip_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    if result.as_ref().is_err_and(StoreError::is_data_loss) { Ok(None) } else { result.map(Some) }
 }
 
 /// Returns the entries and the blocks of `ledger` so far, in units of entries.

@@ -12,6 +12,8 @@
 //!   amount of data, and all caches have a size limit.
 //! - Execution has two phases. *Preparing* a block computes its results in memory, and may precede
 //!   its finalization. Only *committing* it changes the index, the files and what reads return.
+//! - The [`Scrubber`] finds damaged heights, the [`DamageReport`] lists them, and the
+//!   [`HistoryFetcher`] replaces them like those below a snapshot.
 //! - A *certified* height has been executed here, and it or a later executed height has a
 //!   certificate. Reads for clients never go above it.
 //!
@@ -23,7 +25,7 @@
 mod account_pages;
 mod archive_state;
 mod audit;
-mod backfill;
+mod auxiliary_log;
 mod backfill_requests;
 mod batch_record;
 mod branch;
@@ -34,14 +36,14 @@ mod damage;
 mod error;
 mod executed_block;
 mod executor;
+mod fetcher;
 #[cfg(feature = "testing")]
 pub mod generated_store;
+mod height_set;
 mod history;
-mod history_verifier;
+mod id_chain_checks;
 mod id_chain_recall;
 mod id_lookups;
-mod id_verifier;
-mod log_verifier;
 mod lost_heights;
 mod old_ids;
 mod open;
@@ -55,7 +57,7 @@ mod receipts;
 mod recent_batches;
 mod repair;
 mod replay;
-mod restoration;
+mod scrubber;
 mod sealing;
 mod slices;
 mod slot_file;
@@ -67,7 +69,6 @@ mod upgrade;
 
 pub use archive_state::ArchiveState;
 pub use audit::{Audit, AuditError, AuditReport, AuditState};
-pub use backfill::{BackfillBlock, BackfillWriter, BlockSink};
 pub use batch_record::{
     BATCH_RECORD_TAG, BatchWriter, LOG_NAME, StoredBatch, decode_batch_record_id, has_signed_code,
 };
@@ -76,19 +77,17 @@ pub use damage::DamageReport;
 pub use error::StoreError;
 pub use executed_block::{ExecutedBlock, ExecutedBundle, PayloadCommitment};
 pub use executor::{ExecutionResult, ExecutionTask, Executor, StoreJob};
-pub use history::{ID_CHAIN_NAME, LossState, find_history_damage};
-pub use history_verifier::HistoryVerifier;
+pub use fetcher::{BackfillBlock, HistoryFetcher};
+pub use history::ID_CHAIN_NAME;
 pub use id_lookups::IdLookupJob;
-pub use id_verifier::IdVerifier;
-pub use log_verifier::LogVerifier;
 pub use lost_heights::LostHeights;
 pub use open::{StoreConfig, open_store, open_store_with_config};
 pub use peer_requests::{MAX_RESPONSE_BYTES, ResponseBudget};
 pub use pending::PendingData;
 pub use progress::ExecutionProgress;
-pub use rebuild::discard_store;
+pub use rebuild::{discard_store, recover_log};
 pub use repair::{CHUNK_LOG_NAMES, ChunkRepair, MissingBatch, RepairedBatch};
-pub use restoration::HistoryRestorer;
+pub use scrubber::{SCRUB_STEPS_PER_SECOND, ScrubContext, Scrubber};
 pub use sealing::{SealedCounts, read_sealed_counts};
 pub use slices::ChunkCaches;
 pub use snapshot::{SnapshotHead, SnapshotInstaller, SnapshotOffer};

@@ -2,26 +2,20 @@
 
 use std::sync::Arc;
 
-use pelham_ledger::IdChain;
-use pelham_storage::{
-    Access, File, FileSystem, IdIndex, IdIndexConfig, IoContext, SegmentedFile, Series,
-    StorageError,
-};
+use pelham_storage::{FileSystem, IdIndex, IdIndexConfig, Series, StorageError, state_file};
 use pelham_types::{Height, Network, ValidatorIndex};
 
 use crate::{
-    DamageReport, Executor, ID_CHAIN_NAME, LOG_NAME, Store, StoreError,
+    DamageReport, Executor, ID_CHAIN_NAME, Store, StoreError,
     checkpoint::{
         INDEX_NAME, SavedState, create_missing_manifest_error, read_copy, remove_initial_marker,
         requires_manifest, write_copy, write_initial_marker,
     },
+    damage::REPORT_NAME,
     error::Result,
-    history::{
-        BackfillProgress, CERTIFICATES_NAME, HistoryPart, RestoredHistory, Totals,
-        create_damage_error,
-    },
+    history::{CopyMap, MAP_NAME, SUMMARIES_NAME, iter_series},
     rebuild::discard_ledger,
-    repair::CHUNK_LOG_NAME,
+    repair::PROGRESS_NAME,
 };
 
 /// Tuning parameters, which may change between restarts.
@@ -42,6 +36,9 @@ pub struct StoreConfig {
     pub pending_block_count: usize,
     /// With an archive, the size of new log segments. History segments have a quarter of it.
     pub segment_bytes: Option<u32>,
+    /// The history stores the ledger at multiples of this height, as far as that adds little to it.
+    /// A repair starts from there. A store that changes it does not find the earlier ones.
+    pub stored_ledger_interval: Height,
     /// The number of links of the ID chain in one request for a snapshot.
     pub snapshot_piece_link_count: u64,
     /// The parameters of the ID index.
@@ -57,6 +54,7 @@ impl Default for StoreConfig {
             min_cached_block_count: 24,
             pending_cache_bytes: 128 << 20,
             pending_block_count: 2048,
+            stored_ledger_interval: 1024,
             snapshot_piece_link_count: 256,
             segment_bytes: None,
             index: IdIndexConfig::default(),
@@ -65,10 +63,6 @@ impl Default for StoreConfig {
 }
 
 impl StoreConfig {
-    pub(crate) fn get_history_segment_bytes(&self) -> Option<u32> {
-        self.segment_bytes.map(|bytes| bytes / 4)
-    }
-
     /// Returns the most data that one step of a restoration should write. Four segments are an eighth
     /// of `max_hot_bytes`, which is what remains when the archiver reports a backlog.
     pub(crate) fn get_max_step_bytes(&self) -> usize {
@@ -84,6 +78,7 @@ impl StoreConfig {
             min_cached_block_count: 1,
             pending_cache_bytes: 16 << 10,
             pending_block_count: 16,
+            stored_ledger_interval: 16,
             snapshot_piece_link_count: 1,
             segment_bytes: None,
             index: IdIndexConfig { memtable_capacity: 64, max_filter_bytes: 4 << 10 },
@@ -91,8 +86,8 @@ impl StoreConfig {
     }
 }
 
-/// Opens the store at its last checkpoint. If that is damaged, the store rebuilds its ID index, or
-/// else starts again from its snapshot or from height 0.
+/// Opens the store at its last checkpoint. If its ID index is damaged, it rebuilds that from the ID
+/// chain. Only without a usable checkpoint or without both does it start again from height 0.
 pub fn open_store(
     file_system: Arc<dyn FileSystem>,
     network: Arc<Network>,
@@ -108,20 +103,18 @@ pub fn open_store_with_config(
     own_index: ValidatorIndex,
     config: StoreConfig,
 ) -> Result<(Arc<Store>, Executor)> {
-    let damage = Arc::new(DamageReport::open(file_system.clone())?);
-    let files = StoreFiles { file_system, network, own_index, config, damage };
+    let files = StoreFiles { file_system, network, own_index, config };
     let mut result = files.open_store();
     if let Err(StoreError::Storage(error)) = &result
         && files.rebuild_index(error)?
     {
         result = files.open_store();
     }
-    // These discard the history, which an I/O error that may be transient does not justify.
-    for rebuild in [StoreFiles::return_to_snapshot, StoreFiles::return_to_genesis] {
-        let Err(StoreError::Storage(error @ StorageError::Damaged { .. })) = &result else { break };
-        if rebuild(&files, error)? {
-            result = files.open_store();
-        }
+    // This discards the history, which an I/O error that may be transient does not justify.
+    if let Err(StoreError::Storage(error @ StorageError::Damaged { .. })) = &result {
+        tracing::warn!("{error}; the ledger is rebuilt from height 0");
+        discard_ledger(&*files.file_system)?;
+        result = files.open_store();
     }
     result
 }
@@ -132,40 +125,46 @@ pub(crate) struct StoreFiles {
     pub network: Arc<Network>,
     pub own_index: ValidatorIndex,
     pub config: StoreConfig,
-    pub damage: Arc<DamageReport>,
 }
 
 impl StoreFiles {
     fn open_store(&self) -> Result<(Arc<Store>, Executor)> {
-        let Self { file_system, network, config, damage, .. } = self;
+        let Self { file_system, network, config, .. } = self;
+        let state = self.read_state()?;
+        self.reconcile_copies()?;
+        let damage = DamageReport::open(file_system.clone())?;
         if damage.is_index_damaged() {
             return Err(StorageError::damaged(INDEX_NAME, "a read found damage").into());
         }
-        let state = self.read_state()?;
         // This is no damage, because a rebuild would delete the history of one of the two stores.
-        if let Ok(Some(progress)) = BackfillProgress::read_file(&**file_system)
-            && state.get_executed_height() < progress.snapshot.header.height
-        {
-            return Err(StoreError::CheckpointBelowSnapshot {
-                checkpoint_height: state.get_executed_height(),
-                snapshot_height: progress.snapshot.header.height,
-            });
+        let snapshot_height =
+            CopyMap::read_file(&**file_system)?.unwrap_or_default().get_base_height();
+        let checkpoint_height = state.get_executed_height();
+        if checkpoint_height < snapshot_height {
+            return Err(StoreError::CheckpointBelowSnapshot { checkpoint_height, snapshot_height });
         }
         let (index, _) = IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config.index)?;
-        match RestoredHistory::check_files(file_system) {
-            Err(error @ StorageError::Damaged { .. }) => self.discard_copies(&error)?,
-            result => result?,
-        }
         let (file_system, network) = (file_system.clone(), network.clone());
-        let store =
-            Store::open(file_system, network, &state, index.get_reader(), *config, damage.clone());
+        let store = Store::open(file_system, network, &state, index.get_reader(), *config, damage);
         let store = Arc::new(store?);
-        store.check_id_chain(&state)?;
-        store.check_backfilled_history()?;
-        store.check_checkpoint_height(&state)?;
+        store.check_base_height()?;
+        let id_count = if state.has_accumulator { state.ledger.get_entry_count() } else { 0 };
         let executor = Executor::open(store.clone(), state, index, *config)?;
-        store.report_missing_segments()?;
+        store.truncate_id_chain(id_count)?;
+        store.report_lost_files()?;
         Ok((store, executor))
+    }
+
+    /// Restores each small file that no peer can replace from its copy, if it is damaged.
+    pub fn reconcile_copies(&self) -> Result<()> {
+        let formats = iter_series().chain([Series::from_file_name(ID_CHAIN_NAME)]);
+        let names = [REPORT_NAME, MAP_NAME, PROGRESS_NAME].map(String::from);
+        for name in formats.map(|series| series.get_format_name()).chain(names) {
+            if state_file::reconcile_copy(&*self.file_system, &name)? {
+                tracing::warn!("{name} was damaged or missing, and is restored from its copy");
+            }
+        }
+        Ok(())
     }
 
     /// Returns the checkpoint, and makes its copy equal to it before the history is truncated to it.
@@ -192,131 +191,30 @@ impl StoreFiles {
 }
 
 impl Store {
-    /// Reads the last heights of `state`. Damage there is an error if the store must be rebuilt.
-    /// Otherwise it is reported, and a pass restores it like that of any other height.
-    fn check_checkpoint_height(&self, state: &SavedState) -> pelham_storage::Result<()> {
-        let (history, height) = (&self.history, state.get_executed_height());
-        let read_heights = || {
-            if height > history.get_base_height() {
-                history.read_record(&history.read_summary(height)?)?;
+    /// Fails if the executed heights follow another snapshot than the store's, as after the loss of
+    /// both files that record it.
+    fn check_base_height(&self) -> pelham_storage::Result<()> {
+        let summaries = &self.history.executed.summaries;
+        let slot = summaries.read_slot_count()?.saturating_sub(1);
+        match summaries.read_slot(slot) {
+            Ok(Some(summary)) if summary.header.height != self.get_snapshot_height() + slot => {
+                Err(StorageError::damaged(MAP_NAME, format!("it does not match {SUMMARIES_NAME}")))
             }
-            match state.certified_height {
-                height @ 1.. if history.read_certificate(height)?.is_none() => {
-                    Err(create_damage_error(CERTIFICATES_NAME, height))
-                }
-                _ => Ok(()),
-            }
-        };
-        let Err(error) = read_heights() else { return Ok(()) };
-        let can_continue = match (&error, state.totals) {
-            (_, None) => false,
-            (StorageError::Damaged { .. }, Some(totals)) => {
-                !self.is_rebuild_preferable(height, totals)?
-            }
-            _ => error.get_unreadable_file().is_some(),
-        };
-        if !can_continue {
-            return Err(error);
+            _ => Ok(()),
         }
-        self.damage.report_error(&error);
-        self.damage.save_report()
     }
 
-    /// Returns whether the log can be replayed from its start, and either is local, or replaces
-    /// truncated files whose heights a pass would copy one by one. The files should end at `height`.
-    fn is_rebuild_preferable(
-        &self,
-        height: Height,
-        totals: Totals,
-    ) -> pelham_storage::Result<bool> {
-        let name = Series::from_log_name(LOG_NAME).get_file_name(0);
-        if self.file_system.list_files().for_file(&name)?.contains(&name) {
-            return Ok(true);
-        }
-        let part = &self.history.executed;
-        let is_truncated = part.summaries.read_slot_count()? <= part.get_slot_index(height)
-            || part.records.get_length().for_file(part.names.records)? < totals.record_bytes;
-        let read_log =
-            || self.file_system.open_file(&name, Access::Buffered)?.read_exact_at(&mut [0], 0);
-        Ok(is_truncated && read_log().is_ok())
-    }
-
-    /// Reports the missing parts of the ID chain, and creates their files for a pass to fill.
-    fn check_id_chain(&self, state: &SavedState) -> pelham_storage::Result<()> {
-        let (file_system, id_count) = (&*self.file_system, state.ledger.get_entry_count());
-        let names = file_system.list_files().for_file(ID_CHAIN_NAME)?;
-        let missing = Series::from_file_name(ID_CHAIN_NAME).list_missing_files(file_system, &names);
-        let length = self.history.id_chain.get_length().for_file(ID_CHAIN_NAME)?;
-        if state.has_accumulator
-            && id_count > 0
-            && (length < IdChain::count_bytes(id_count) || !missing.is_empty())
-        {
-            self.damage.report_error(&StorageError::damaged(ID_CHAIN_NAME, "it is incomplete"));
-            self.damage.save_report()?;
-        }
-        (missing.iter()).try_for_each(|name| {
-            file_system.create_file(name, Access::Buffered).for_file(name).map(drop)
-        })
-    }
-
-    /// Reads the last backfilled height, unless it may be archived. An unfinished backfill cannot
-    /// continue without it.
-    fn check_backfilled_history(&self) -> pelham_storage::Result<()> {
+    /// Reports the missing segments, and reads the last executed heights, which finds a truncation.
+    fn report_lost_files(&self) -> pelham_storage::Result<()> {
         let history = &self.history;
-        let Some(backfilled) = &history.backfilled else { return Ok(()) };
-        let (height, part) = (backfilled.get_progress().get_height(), &backfilled.part);
-        let is_ended = |file: &SegmentedFile| {
-            file.get_length().is_ok_and(|length| length > 0)
-                && file.is_last_segment_empty().unwrap_or(false)
-        };
-        let has_ended = height == history.get_base_height()
-            && is_ended(&part.records)
-            && is_ended(&part.summaries.file);
-        if has_ended {
-            self.check_ended_segments(part)?;
-        } else if height > 0 {
-            match history.read_summary(height).and_then(|summary| history.read_record(&summary)) {
-                Err(error @ StorageError::Damaged { .. }) if height < history.get_base_height() => {
-                    return Err(error);
-                }
-                Err(error) => self.damage.report_error(&error),
-                Ok(record) => (history.check_certificate_slot(height, &record))
-                    .unwrap_or_else(|error| self.damage.report_error(&error)),
-            }
+        history.report_missing_files(&*self.file_system)?;
+        let last_heights = [self.get_executed_height(), self.get_certified_height()];
+        for height in last_heights.into_iter().filter(|height| *height > self.get_snapshot_height())
+        {
+            _ = history
+                .verify_record(height)
+                .and_then(|(x, record)| history.verify_certificate(&x, &record));
         }
-        let mut log = self.backfill_log.lock();
-        log.iter_mut().try_for_each(|log| backfilled.end_segments(&*self.file_system, log))
-    }
-
-    /// Verifies the lengths of the local segments of `part`, which no longer grows.
-    fn check_ended_segments(&self, part: &HistoryPart) -> pelham_storage::Result<()> {
-        let report_once = |error: StorageError| self.damage.report_new_error(&error);
-        // Without its format file, only the first segment counts.
-        let slot_count = part.certificates.read_slot_count()?;
-        if slot_count < self.history.get_base_height() {
-            let reason = format!("it has only {slot_count} slots");
-            report_once(StorageError::damaged(part.names.certificates, reason));
-        }
-        let names = self.file_system.list_files().for_file("the data directory")?;
-        for (series, count) in part.count_ended_segments() {
-            let indexes = names.iter().filter_map(|name| series.parse_file_name(name));
-            for index in indexes.filter(|index| *index < count) {
-                SegmentedFile::verify_segment(self.file_system.clone(), &series.name, index)
-                    .unwrap_or_else(report_once);
-            }
-        }
-        Ok(())
-    }
-
-    fn report_missing_segments(&self) -> pelham_storage::Result<()> {
-        let names = self.file_system.list_files().for_file("the data directory")?;
-        let logs = [LOG_NAME, CHUNK_LOG_NAME].map(Series::from_log_name);
-        for series in self.history.list_series().into_iter().chain(logs) {
-            for name in series.list_missing_files(&*self.file_system, &names) {
-                self.damage
-                    .report_new_error(&StorageError::damaged(&name, "the file does not exist"));
-            }
-        }
-        Ok(())
+        self.damage.save_report()
     }
 }

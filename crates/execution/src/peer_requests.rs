@@ -13,7 +13,9 @@ use pelham_types::{
 };
 
 use crate::{
-    Store, StoredBatch, batch_record::read_batches, error::Result, history::BatchReference,
+    Store, StoredBatch,
+    error::Result,
+    history::{BatchReference, Source},
 };
 
 /// A response takes no further item once it has reached this size.
@@ -40,6 +42,10 @@ impl ResponseBudget {
         has_remainder
     }
 
+    pub(crate) fn get_remaining_bytes(&self) -> usize {
+        self.remaining_bytes
+    }
+
     pub(crate) fn try_spend_value(&mut self, value: &impl borsh::BorshSerialize) -> bool {
         self.try_spend(borsh::object_length(value).unwrap_or(usize::MAX))
     }
@@ -53,12 +59,15 @@ pub(crate) struct BatchFinder<'a> {
     /// The batches of `height`, in ascending order.
     batches: Vec<BatchReference>,
     first_sequence: u64,
+    /// The files of `height`, whose log has `batches`.
+    source: Source,
 }
 
 impl<'a> BatchFinder<'a> {
     pub fn new(store: &'a Store) -> Self {
         let read_budget = ResponseBudget::new(MAX_READ_BYTES);
-        Self { store, read_budget, height: 0, batches: Vec::new(), first_sequence: 0 }
+        let (batches, source) = Default::default();
+        Self { store, read_budget, height: 0, batches, first_sequence: 0, source }
     }
 
     /// Returns whether the budget has allowed every read so far.
@@ -68,11 +77,9 @@ impl<'a> BatchFinder<'a> {
 
     /// Ignores a batch that is in another log than those of the block at `height`.
     fn find_pending(&self, height: Height, id: &BatchId) -> Option<StoredBatch> {
-        let history = &self.store.history;
-        self.store.pending.get_batch(id).filter(|_| {
-            history.get_backfilled(height).is_none()
-                && matches!(history.restored.locate_height(height), Ok(None))
-        })
+        let is_copied =
+            || !matches!(self.store.history.locate_height(height), Ok((Source::Executed, _)));
+        self.store.pending.get_batch(id).filter(|_| !is_copied())
     }
 
     /// Returns the batch `id` of the block at `height`, and its sequence number.
@@ -91,7 +98,7 @@ impl<'a> BatchFinder<'a> {
             }
             self.batches = self.store.history.read_record(&summary)?.batches;
             self.first_sequence = summary.totals.batch_count - self.batches.len() as u64;
-            self.height = height;
+            (self.height, self.source) = (height, summary.source);
         }
         let index = self.batches.binary_search_by_key(id, |batch| batch.id).ok();
         Ok(index.map(|index| (self.batches[index], self.first_sequence + index as u64)))
@@ -108,37 +115,46 @@ impl<'a> BatchFinder<'a> {
 
     /// Returns this validator's chunks of the batch `id`, by bundle, or an empty list.
     pub fn read_chunks(&mut self, height: Height, id: &BatchId) -> Result<Vec<Chunk>> {
-        let batch = match self.find_pending(height, id).filter(|batch| batch.has_chunks) {
-            Some(batch) => batch,
+        let store = self.store;
+        let (batch, source) = match self.find_pending(height, id).filter(|batch| batch.has_chunks) {
+            Some(batch) => (BatchReference::new(&batch, false), Source::Executed),
             None => match self.find_executed(height, id)? {
-                Some((batch, _)) if batch.has_chunks => (&batch).into(),
+                Some((batch, _)) if batch.has_chunks => (batch, self.source),
                 Some((batch, sequence))
-                    if batch.is_skipped && self.store.repair.locate_chunks(sequence)?.is_none() =>
+                    if !batch.is_skipped || store.repair.has_chunks(sequence) =>
                 {
-                    return Ok(Vec::new());
+                    return self.read_repaired_chunks(height, id, sequence);
                 }
-                Some((_, sequence)) => {
-                    let chunks =
-                        self.store.repair.read_chunks(height, sequence, &mut self.read_budget)?;
-                    if chunks.is_empty() && height <= self.store.archive.get_last_restored_height()
-                    {
-                        // A lost segment may have returned, with the only chunks that remain.
-                        let original =
-                            self.store.read_original_chunks(height, id, &mut self.read_budget);
-                        return Ok(original.unwrap_or_default());
-                    }
-                    let fill = |x: Option<_>| x.unwrap_or_else(Chunk::create_bad_encoding_marker);
-                    return Ok(chunks.into_iter().map(fill).collect());
-                }
-                None => return Ok(Vec::new()),
+                _ => return Ok(Vec::new()),
             },
         };
-        if !self.read_budget.try_spend(batch.location.get_length()) {
-            return Ok(Vec::new());
+        store
+            .watch_log_read(height, store.read_logged_chunks(source, &batch, &mut self.read_budget))
+    }
+
+    fn read_repaired_chunks(
+        &mut self,
+        height: Height,
+        id: &BatchId,
+        sequence: u64,
+    ) -> Result<Vec<Chunk>> {
+        let (store, budget) = (self.store, &mut self.read_budget);
+        let chunks = store.get_chunk_repair().read_chunks(height, sequence, budget)?;
+        // The original of a copy may have returned, with the only chunks that remain.
+        if chunks.is_empty()
+            && self.source != Source::Executed
+            && let Ok(originals) = store.history.read_executed_batches(height)
+            && budget.try_spend(size_of_val(&originals[..]))
+            && let Some(original) = originals.iter().find(|original| original.id == *id)
+        {
+            return Ok(store
+                .read_logged_chunks(Source::Executed, original, budget)
+                .unwrap_or_default());
         }
-        let recorded =
-            read_batches(self.store.get_log_at(height)?, &[&batch], &mut self.read_budget)?;
-        Ok(recorded.into_iter().flat_map(|recorded| recorded.chunks).collect())
+        Ok(chunks
+            .into_iter()
+            .map(|x| x.unwrap_or_else(Chunk::create_bad_encoding_marker))
+            .collect())
     }
 }
 
@@ -216,11 +232,11 @@ impl Store {
             stored.extend(finder.find_batch(height, id)?);
         }
         let mut budget = ResponseBudget::new(MAX_RESPONSE_BYTES);
-        let batches: Vec<Arc<Batch>> =
-            (self.load_leading_batches(height, &stored, MAX_READ_BYTES)?.iter())
-                .map(|hashed| hashed.batch.clone())
-                .take_while(|batch| budget.try_spend_value(batch))
-                .collect();
+        let result = self.load_leading_batches(finder.source, &stored, MAX_READ_BYTES);
+        let batches: Vec<Arc<Batch>> = (self.watch_log_read(height, result)?.iter())
+            .map(|hashed| hashed.batch.clone())
+            .take_while(|batch| budget.try_spend_value(batch))
+            .collect();
         Ok(match batches.is_empty() {
             true => PeerResponse::Unavailable,
             false => PeerResponse::Batches(batches),

@@ -99,17 +99,11 @@ impl Store {
         let (certified_height, distance) = (self.get_certified_height(), MAX_CERTIFICATE_DISTANCE);
         let mut fetched = None;
         for candidate in height..=certified_height.min(height + distance) {
-            let read_certificate = || self.history.read_intact_certificate(candidate);
-            let mut result = read_certificate();
-            // The executor may have been writing the slot.
-            if matches!(result, Err(StorageError::Damaged { .. })) {
-                result = read_certificate();
-            }
-            match result {
+            match self.history.read_intact_certificate(candidate) {
                 Ok(Some(certificate)) => return Ok((candidate, certificate)),
-                Ok(None) if candidate == height => self.report_erased_certificate(height),
+                Ok(None) if candidate == height => self.history.report_erased_certificate(height),
                 Ok(None) => {}
-                Err(error @ StorageError::Damaged { .. }) => self.damage.report_error(&error),
+                Err(StorageError::Damaged { .. }) => {}
                 Err(error) => return Err(error.into()),
             }
             if candidate == height
@@ -125,16 +119,6 @@ impl Store {
             true => StoreError::CertificateTooDistant { height, distance },
             false => create_damage_error(CERTIFICATES_NAME, certified_height).into(),
         })
-    }
-
-    fn report_erased_certificate(&self, height: Height) {
-        let (history, part) = (&self.history, self.history.get_part(height));
-        if part.certificates.is_blank(part.get_slot_index(height)).unwrap_or(false)
-            && let Ok(record) = history.read_summary(height).and_then(|x| history.read_record(&x))
-            && let Err(error) = history.check_certificate_slot(height, &record)
-        {
-            self.damage.report_error(&error);
-        }
     }
 
     pub(crate) fn read_if_certified<T>(
@@ -169,15 +153,15 @@ impl Store {
         }
         let summary = self.history.read_summary(height)?;
         let record = self.history.read_record(&summary)?;
-        let batches = self.load_batches(height, &record.list_executed_batches())?;
+        let batches = self.load_batches(&summary, &record.list_executed_batches())?;
         let block = ExecutedBlock::rebuild(summary.header, &batches, &record);
         let block = Arc::new(block.ok_or_else(|| create_damage_error(RECORDS_NAME, height))?);
         // The cached block replaces the entry table in later reads, which then miss its damage.
+        // And this read is the remedy for any damage that an audit finds at a height.
         if let Some(last_position) = summary.header.entry_count.checked_sub(1) {
-            _ = self.detect_damage(|| {
-                Ok(self.history.read_entry_groups(&summary, 0..=last_position)?)
-            });
+            _ = self.history.read_entry_groups(&summary, 0..=last_position);
         }
+        _ = self.history.read_stored_ledger(&summary, &record);
         self.rebuilt_blocks.lock().insert(height, block.clone(), block.count_bytes());
         Ok(block)
     }
@@ -194,7 +178,11 @@ impl Store {
             0 => Balances::new(&self.network.genesis_configuration),
             snapshot_height => {
                 let summary = self.history.read_summary(snapshot_height)?;
-                self.history.read_record(&summary)?.balances.ok_or_else(create_error)?
+                match self.history.read_record(&summary)?.balances {
+                    // A copy of that height may refer to an earlier snapshot.
+                    None if snapshot_height < height => self.replay_balances(snapshot_height)?.0,
+                    balances => balances.ok_or_else(create_error)?,
+                }
             }
         };
         let base_height =

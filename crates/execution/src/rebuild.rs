@@ -1,27 +1,29 @@
-//! The ways to make a store open again, from the one that repeats the least work.
+//! Rebuilds the ID index, continues a damaged log, and discards a store that cannot open.
 //!
-//! They delete only what the ID chain or the log reproduces. Backfilled and restored heights and
-//! repaired chunks stay in use or are set aside.
+//! They delete only what the ID chain or the log reproduces. Copies and repaired chunks stay in use or
+//! are set aside.
 
 use std::sync::Arc;
 
 use pelham_ledger::IdChain;
 use pelham_storage::{
-    File, FileSystem, IdIndex, IdIndexImporter, IoContext, SegmentedFile, StorageError,
+    File, FileSystem, IdIndex, IdIndexImporter, IoContext, Log, SegmentedFile, StorageError,
     set_aside_files,
 };
+use pelham_types::{Network, ValidatorIndex};
 
 use crate::{
-    ID_CHAIN_NAME, INDEX_NAME, LossState,
+    DamageReport, ID_CHAIN_NAME, INDEX_NAME, LOG_NAME, StoreConfig,
     checkpoint::{COPY_NAME, INITIAL_MARKER_NAME, SavedState, read_copy, write_copy},
     damage::REPORT_NAME,
     error::Result,
+    height_set::ALL_HEIGHTS,
     history::{
-        BACKFILL_PREFIX, BackfillProgress, BackfilledHistory, FETCHED_CERTIFICATES_NAME,
-        HISTORY_PREFIX, History, RESTORED_PREFIX, RestoredHistory,
+        COPIES_PREFIX, COPY_LOG_NAME, Copies, EXECUTED_NAMES, FETCHED_CERTIFICATES_NAME,
+        LEGACY_COPIES_PREFIX, SegmentHeights,
     },
     open::StoreFiles,
-    overflow,
+    open_store_with_config, overflow,
     repair::Repair,
 };
 
@@ -42,59 +44,31 @@ impl StoreFiles {
             Err(crate::StoreError::Storage(StorageError::Damaged { .. })) => return Ok(false),
             result => result?,
         };
+        self.reconcile_copies()?;
+        let damage = DamageReport::open(self.file_system.clone())?;
         if self.has_id_chain(&state)? {
             tracing::warn!("{cause}; the ID index is rebuilt from the ID chain");
-            return self.import_index(&state).map(|()| true);
+            self.import_index(&state)?;
+        } else {
+            // The index is the only source of the ID chain, so a mere report must not discard it.
+            let index =
+                IdIndex::open_with_config(self.file_system.clone(), INDEX_NAME, self.config.index);
+            let is_intact = damage.is_index_damaged()
+                && index.is_ok_and(|(x, saved)| {
+                    saved.is_some() && x.get_reader().verify_entries().is_ok()
+                });
+            if !is_intact {
+                return Ok(false);
+            }
+            let cause = StorageError::damaged(ID_CHAIN_NAME, "its digest differs");
+            damage.report_heights(
+                &[ALL_HEIGHTS].into_iter().collect(),
+                Some(ID_CHAIN_NAME),
+                &cause,
+            );
         }
-        // The index is the only source of the ID chain, so a mere report must not discard it.
-        let index =
-            IdIndex::open_with_config(self.file_system.clone(), INDEX_NAME, self.config.index);
-        let is_intact = self.damage.is_index_damaged()
-            && index
-                .is_ok_and(|(x, saved)| saved.is_some() && x.get_reader().verify_entries().is_ok());
-        if is_intact {
-            self.damage.report_error(&StorageError::damaged(ID_CHAIN_NAME, "its digest differs"));
-            self.damage.set_index_intact()?;
-        }
-        Ok(is_intact)
-    }
-
-    /// Makes the snapshot the checkpoint again, if its backfill has finished. Returns whether it has.
-    pub fn return_to_snapshot(&self, cause: &StorageError) -> Result<bool> {
-        let progress = match BackfillProgress::read_file(&*self.file_system) {
-            Ok(Some(progress)) => progress,
-            Ok(None) | Err(StorageError::Damaged { .. }) => return Ok(false),
-            Err(error) => return Err(error.into()),
-        };
-        let height = progress.snapshot.header.height;
-        let initial = SavedState::new(&self.network, self.own_index);
-        let state = SavedState { ledger: progress.ledger, certified_height: height, ..initial };
-        if state.get_executed_height() != height || !self.has_id_chain(&state)? {
-            return Ok(false);
-        }
-        tracing::warn!("{cause}; the ledger is rebuilt from its snapshot at height {height}");
-        self.discard_copies(cause)?;
-        remove_files(&*self.file_system, History::owns_executed_file)?;
-        self.import_index(&state).map(|()| true)
-    }
-
-    /// Makes the store start from height 0. Returns true.
-    pub fn return_to_genesis(&self, cause: &StorageError) -> Result<bool> {
-        tracing::warn!("{cause}; the ledger is rebuilt from height 0");
-        self.damage.forget_restored_files(HISTORY_PREFIX)?;
-        discard_ledger(&*self.file_system)?;
-        self.damage.set_index_intact()?;
-        Ok(true)
-    }
-
-    /// Sets the restored heights aside, if any exist, and has a pass write them again.
-    pub fn discard_copies(&self, cause: &StorageError) -> pelham_storage::Result<()> {
-        let names = list_files(&*self.file_system, RestoredHistory::owns_file)?;
-        if !names.is_empty() {
-            self.damage.report_file(RESTORED_PREFIX.trim_end_matches('.'), cause);
-            self.damage.replace_states(LossState::Replaced, LossState::Detected)?;
-        }
-        set_aside_files(&*self.file_system, RESTORED_PREFIX, &names)
+        damage.update_report(|report| report.is_index_damaged = false);
+        Ok(damage.save_report().map(|()| true)?)
     }
 
     /// Returns whether the ID chain's file starts with the chain that `state` commits to.
@@ -105,7 +79,7 @@ impl StoreFiles {
             Ok(())
         });
         match result {
-            Err(error) if error.is_damage() || error.get_unreadable_file().is_some() => Ok(false),
+            Err(error) if error.is_data_loss() => Ok(false),
             Err(error) => Err(error.into()),
             Ok(()) => Ok(state.has_accumulator && chain == *state.ledger.get_id_chain()),
         }
@@ -120,8 +94,7 @@ impl StoreFiles {
             let ids = IdChain::iter_ids(links).zip(first_sequence..);
             importer.add_entries(ids.map(|((debtor, id), value)| (debtor.0, id.as_u128(), value)))
         })?;
-        importer.finish(state.encode())?;
-        Ok(self.damage.set_index_intact()?)
+        Ok(importer.finish(state.encode())?)
     }
 
     /// Calls `visit` with the consecutive links of `state`, and the sequence number of their first ID.
@@ -150,15 +123,20 @@ pub(crate) fn discard_ledger(file_system: &dyn FileSystem) -> pelham_storage::Re
     remove_files(file_system, |name| [COPY_NAME, INITIAL_MARKER_NAME].contains(&name))?;
     IdIndex::remove(file_system, INDEX_NAME)?;
     file_system.sync_directory().for_file(INDEX_NAME)?;
-    let backfilled = list_files(file_system, BackfilledHistory::owns_file)?;
-    set_aside_files(file_system, BACKFILL_PREFIX, &backfilled)?;
-    let restored = list_files(file_system, RestoredHistory::owns_file)?;
-    set_aside_files(file_system, RESTORED_PREFIX, &restored)?;
+    // Without a log the files of the copies have no data.
+    if !Log::list_files(file_system, COPY_LOG_NAME)?.is_empty() {
+        set_aside_files(file_system, COPIES_PREFIX, &list_files(file_system, Copies::owns_file)?)?;
+    }
+    let legacy_names = list_files(file_system, |name| name.starts_with(LEGACY_COPIES_PREFIX))?;
+    set_aside_files(file_system, LEGACY_COPIES_PREFIX, &legacy_names)?;
     remove_files(file_system, |name| {
-        History::owns_executed_file(name)
+        EXECUTED_NAMES.owns_file(name)
+            || Copies::owns_file(name)
             || SegmentedFile::owns_file(ID_CHAIN_NAME, name)
             || IdIndex::owns_file(INDEX_NAME, name)
+            || SegmentHeights::owns_file(name)
             || [overflow::FILE_NAME, FETCHED_CERTIFICATES_NAME].contains(&name)
+            || name.strip_suffix(".copy").unwrap_or(name) == REPORT_NAME
     })
 }
 
@@ -166,8 +144,33 @@ pub(crate) fn discard_ledger(file_system: &dyn FileSystem) -> pelham_storage::Re
 /// ledger, as after a network restart, so the repaired chunks are set aside too.
 pub fn discard_store(file_system: Arc<dyn FileSystem>) -> Result<()> {
     discard_ledger(&*file_system)?;
-    Repair::discard_files(&*file_system)?;
-    Ok(remove_files(&*file_system, |name| name == REPORT_NAME)?)
+    Ok(Repair::discard_files(&*file_system)?)
+}
+
+/// Makes the log of a store that is not open usable again, after its replay has failed with `cause`.
+/// After a crash here the replay may fail again.
+///
+/// A store that has a checkpoint keeps its heights, and the log continues after the damage. Any other
+/// is discarded with the log, because a snapshot is faster than a catch-up from height 0.
+pub fn recover_log(
+    file_system: Arc<dyn FileSystem>,
+    network: Arc<Network>,
+    own_index: ValidatorIndex,
+    config: StoreConfig,
+    cause: &StorageError,
+) -> Result<()> {
+    let has_format = match Log::read_salt(&*file_system, LOG_NAME) {
+        Err(error @ StorageError::Io { .. }) if !error.is_data_loss() => return Err(error.into()),
+        result => result.is_ok(),
+    };
+    let executor = open_store_with_config(file_system.clone(), network, own_index, config)?.1;
+    if has_format && executor.get_checkpoint().block.round > 0 {
+        return executor.skip_log_tail(cause);
+    }
+    drop(executor);
+    discard_store(file_system.clone())?;
+    set_aside_files(&*file_system, LOG_NAME, &Log::list_files(&*file_system, LOG_NAME)?)?;
+    Ok(Log::create(file_system, LOG_NAME).map(drop)?)
 }
 
 /// Returns the files that satisfy `is_selected`. A state file is first written as `NAME.tmp`.

@@ -136,7 +136,7 @@ impl Store {
 
     /// Proves the ascending `positions`, which are in one group of the entry table of `summary`.
     fn prove_group(&self, summary: &BlockSummary, positions: &[u32]) -> Result<Vec<EntryRange>> {
-        let (height, ranges) = (summary.header.height, join_positions(positions, 0));
+        let (height, ranges) = (summary.header.height, join_positions(positions));
         if self.get_cached_block(height).is_none()
             && let Some(group) =
                 self.history.read_entry_groups(summary, positions[0]..=positions[0])?
@@ -148,11 +148,8 @@ impl Store {
     }
 }
 
-/// Covers the ascending `positions` with ranges, each within one group of an entry table. A range
-/// spans gaps of up to `max_gap` other positions.
-pub(crate) fn join_positions(positions: &[u32], max_gap: u32) -> impl Iterator<Item = Range<u32>> {
-    let is_joined = move |first: &u32, second: &u32| {
-        second - first <= max_gap + 1 && first / GROUP_ENTRIES == second / GROUP_ENTRIES
-    };
-    positions.chunk_by(is_joined).map(|run| run[0]..run[run.len() - 1] + 1)
+/// Returns the runs of consecutive `positions`.
+fn join_positions(positions: &[u32]) -> impl Iterator<Item = Range<u32>> {
+    let runs = positions.chunk_by(|first, second| first + 1 == *second);
+    runs.map(|run| run[0]..run[run.len() - 1] + 1)
 }

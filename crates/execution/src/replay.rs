@@ -1,4 +1,4 @@
-//! Executes old blocks again, from the genesis.
+//! Executes old blocks again.
 //!
 //! That rarely needs the ID index. The ID chain lists the IDs in ledger order, each once, so an
 //! instruction is new only if its ID is the next of that list, and only a key that does not follow it
@@ -7,12 +7,12 @@
 
 use std::{borrow::Cow, vec};
 
-use pelham_ledger::{Execution, ExecutionError, IdChain, IdClaim, Ledger, TransferIndex};
+use pelham_ledger::{Execution, IdChain, IdClaim, Ledger, TransferIndex};
 use pelham_storage::{IdIndexReader, IoContext, Result, StorageError};
 use pelham_types::{Entry, MAX_GROUP_KEYS};
 
 use crate::{
-    BackfillBlock, INDEX_NAME, Store,
+    BackfillBlock, INDEX_NAME, Store, StoreError,
     executed_block::iter_batches,
     history::{ID_CHAIN_NAME, create_damage_error},
     recent_batches::RecentBatches,
@@ -60,18 +60,19 @@ impl Replayer {
         let mut index = ListedIds { store, next_ids: &mut self.next_ids };
         let execution = match ledger.execute_block(block, iter_batches(&batches), &mut index) {
             Ok(execution) if execution.header == *header => execution,
-            Err(ExecutionError::Index(error)) if error.get_unreadable_file().is_none() => {
-                return Err(error.into());
-            }
             _ => {
                 (*ledger, self.next_ids) = (parent, IdBuffer::default());
-                let index = &mut IndexedIds(&store.index);
-                ledger.execute_block(block, iter_batches(&batches), index)?
+                let execute_block = || {
+                    let index = &mut IndexedIds(&store.index);
+                    Some(ledger.execute_block(block, iter_batches(&batches), index)?)
+                        .filter(|execution| execution.header == *header)
+                        .ok_or_else(|| create_damage_error(INDEX_NAME, header.height).into())
+                };
+                store
+                    .detect_damage(execute_block)
+                    .map_err(|x| x.into_read_failure(header.height))?
             }
         };
-        if execution.header != *header {
-            return Err(create_damage_error(INDEX_NAME, header.height).into());
-        }
         self.next_ids.by_ref().take(execution.get_derived_entries().len()).for_each(drop);
         correct_id_chain(store, ledger, &execution)?;
         let executed = RecentBatches::from_execution(&batches, &execution);
@@ -153,7 +154,11 @@ pub fn has_used_key(
 
 /// Durably writes the ID chain's bytes of `execution`, after which the state is `ledger`, unless the
 /// file has them.
-fn correct_id_chain(store: &Store, ledger: &Ledger, execution: &Execution) -> Result<()> {
+fn correct_id_chain(
+    store: &Store,
+    ledger: &Ledger,
+    execution: &Execution,
+) -> crate::error::Result<()> {
     let mut expected = Cow::from(&execution.id_chain_bytes);
     let end = IdChain::count_bytes(ledger.get_entry_count());
     if execution.header.height == 1 {
@@ -163,11 +168,15 @@ fn correct_id_chain(store: &Store, ledger: &Ledger, execution: &Execution) -> Re
     let (file, start) = (&store.history.id_chain, end - expected.len() as u64);
     match store.history.read_id_chain(start..end) {
         Ok(stored) if stored == *expected => return Ok(()),
-        Err(error) if error.get_unreadable_file().is_none() => return Err(error),
+        Err(error) if !error.is_data_loss() => {
+            return Err(StoreError::from(error).into_read_failure(execution.header.height));
+        }
         _ => tracing::warn!(height = execution.header.height, "correcting {ID_CHAIN_NAME}"),
     }
     if file.clear_unreadable_pages(start..end)? {
-        store.damage.report_cleared_page(ID_CHAIN_NAME);
+        let (id_count, page_id_count) = (ledger.get_entry_count(), IdChain::LINK_ID_COUNT);
+        let first_id = (id_count - execution.entries.len() as u64).saturating_sub(page_id_count);
+        store.report_ids(first_id..id_count + page_id_count, &"an unreadable page was cleared");
     }
-    file.write_range_durably(&expected, start).for_file(ID_CHAIN_NAME)
+    Ok(file.write_range_durably(&expected, start).for_file(ID_CHAIN_NAME)?)
 }

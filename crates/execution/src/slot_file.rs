@@ -131,8 +131,9 @@ impl<Value: SlotValue> SlotFile<Value> {
         result.is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof)
     }
 
-    pub fn set_slot_count(&self, slot_count: u64) -> Result<()> {
-        self.file.set_length(slot_count * Self::SLOT_BYTES).for_file(self.name)
+    /// Calls [`SegmentedFile::prepare_append`] for `slot_count` slots.
+    pub fn prepare_append(&self, slot_count: u64) -> Result<bool> {
+        self.file.prepare_append(slot_count * Self::SLOT_BYTES)
     }
 
     pub fn sync_data(&self) -> Result<()> {

@@ -14,9 +14,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_ledger::{IdChain, Ledger, Part, PartialLedger};
-use pelham_storage::{
-    File, FileSystem, IdIndexImporter, IoContext, Log, LogPosition, SegmentedFile, StorageError,
-};
+use pelham_storage::{File, FileSystem, IdIndexImporter, IoContext, SegmentedFile};
 use pelham_types::{
     CertifiedHeader, Height, Network, ValidatorIndex,
     peer_protocol::{MAX_REQUEST_ITEMS, PartId, PeerResponse},
@@ -27,7 +25,7 @@ use crate::{
     INDEX_NAME, Store, StoreConfig,
     checkpoint::SavedState,
     error::Result,
-    history::{BACKFILL_LOG_NAME, BackfillProgress, ID_CHAIN_NAME, Totals, open_history_file},
+    history::{CopyMap, ID_CHAIN_NAME, Totals, open_history_file},
     rebuild::discard_ledger,
 };
 
@@ -167,18 +165,6 @@ impl Store {
         }
         Ok(PeerResponse::IdLinks(self.read_id_links(indexes)?.into()))
     }
-
-    /// Returns the full links `indexes`, which are verified against the digests that follow them.
-    pub(crate) fn read_id_links(&self, indexes: &Range<u64>) -> Result<Vec<u8>> {
-        let [start, end] = [indexes.start, indexes.end].map(|x| x * IdChain::LINK_BYTES as u64);
-        let mut links = self.history.read_id_chain(start..end + IdChain::count_bytes(0))?;
-        let next_digest = IdChain::get_first_digest(&links.split_off((end - start) as usize));
-        if IdChain::compute_next_digest(&links) != next_digest {
-            let reason = format!("the links {indexes:?} do not match their digests");
-            return Err(StorageError::damaged(ID_CHAIN_NAME, reason).into());
-        }
-        Ok(links)
-    }
 }
 
 /// Returns the leading parts of `ids` that `encode_part` has, within the limit of one message.
@@ -196,8 +182,7 @@ impl SnapshotInstaller {
     /// Discards the ledger of the store in `file_system`, which must not be open.
     pub fn create(file_system: Arc<dyn FileSystem>, config: StoreConfig) -> Result<Self> {
         discard_ledger(&*file_system)?;
-        let segment_bytes = config.get_history_segment_bytes();
-        let id_chain = open_history_file(&file_system, ID_CHAIN_NAME, segment_bytes)?;
+        let id_chain = open_history_file(&file_system, ID_CHAIN_NAME, config.segment_bytes)?;
         let importer = IdIndexImporter::create(file_system.clone(), INDEX_NAME, config.index)?;
         Ok(Self {
             file_system,
@@ -241,21 +226,15 @@ impl SnapshotInstaller {
         self.add_links(head.count_full_links(), head.ledger.get_id_chain().get_last_link())?;
         self.join_sync_thread()?;
         self.id_chain.sync_data().for_file(ID_CHAIN_NAME)?;
-        Log::create(self.file_system.clone(), BACKFILL_LOG_NAME)?;
         let SnapshotHead { certified, ledger } = head;
         let batch_count = ledger.get_state().map_or(0, |state| state.batch_count);
-        let progress = BackfillProgress {
-            snapshot: certified,
-            snapshot_totals: Totals {
-                entry_count: ledger.get_entry_count(),
-                batch_count,
-                chunkless_batch_count: batch_count,
-                ..Totals::default()
-            },
-            ledger: Ledger::new(network),
-            log_position: LogPosition::START,
+        let totals = Totals {
+            entry_count: ledger.get_entry_count(),
+            batch_count,
+            chunkless_batch_count: batch_count,
+            ..Totals::default()
         };
-        progress.write_file(&*self.file_system)?;
+        CopyMap::from_snapshot(certified, totals).write_file(&*self.file_system)?;
         let certified_height = certified.header.height;
         let state = SavedState { ledger, certified_height, ..SavedState::new(network, own_index) };
         Ok(self.importer.finish(state.encode())?)

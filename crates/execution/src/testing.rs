@@ -22,10 +22,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    BackfillBlock, BatchWriter, BlockSink, ExecutionResult, ExecutionTask, Executor,
-    HistoryRestorer, LOG_NAME, MissingBatch, RepairedBatch, ResponseBudget, SnapshotInstaller,
-    Store, StoreConfig, StoredBatch, batch_record::read_batches, decode_batch_record_id,
-    error::Result, open_store_with_config,
+    BackfillBlock, BatchWriter, ExecutionResult, ExecutionTask, Executor, HistoryFetcher, LOG_NAME,
+    MissingBatch, RepairedBatch, ResponseBudget, Scrubber, SnapshotInstaller, Store, StoreConfig,
+    StoredBatch, batch_record::read_batches, decode_batch_record_id, error::Result,
+    open_store_with_config,
 };
 
 /// The currency of the generated transfers.
@@ -358,20 +358,47 @@ impl TestValidator {
         self.run_task(chain.certify_height(chain.get_height())).map(drop)
     }
 
-    /// Runs restoration passes while one can start. Returns the number of heights that came from
-    /// `chain`, which stands for the peers and has the certificate of every 50th height.
+    /// Checks the suspect heights, and replaces the missing ones. Returns the number of heights that
+    /// came from `chain`, which stands for the peers and has the certificate of every 50th height
+    /// and of the certified one.
     pub fn restore_history(&self, chain: &TestChain) -> Result<usize> {
-        let mut downloaded_count = 0;
-        while let Some(mut restorer) = HistoryRestorer::start(&self.store)? {
-            while !restorer.is_finished() {
-                restorer.process_local_height()?;
-                for height in restorer.get_remaining_heights() {
-                    restorer.append_block(chain.build_backfill_block(height, height % 50 == 0))?;
-                    downloaded_count += 1;
+        Ok(self.measure_restoration(chain)?.0)
+    }
+
+    /// Like [`Self::restore_history`], and also returns the number of executed heights.
+    pub fn measure_restoration(&self, chain: &TestChain) -> Result<(usize, u64)> {
+        let (mut scrubber, mut counts) = (Scrubber::new(self.store.clone()), (0, 0));
+        loop {
+            let result = std::iter::repeat_with(|| scrubber.check_suspects())
+                .find(|x| !matches!(x, Ok(true)));
+            let Some(mut fetcher) = HistoryFetcher::start(&self.store)? else {
+                while self.store.get_chunk_repair().import_own_segment()? {}
+                return result.unwrap_or(Ok(false)).map(|_| counts);
+            };
+            while !fetcher.is_finished() {
+                if fetcher.get_download_heights().is_empty() {
+                    fetcher.process_local_height()?;
+                } else {
+                    let height = fetcher.get_download_heights().start;
+                    let has_certificate =
+                        height % 50 == 0 || height == self.store.get_certified_height();
+                    fetcher.append_block(chain.build_backfill_block(height, has_certificate))?;
+                    counts.0 += 1;
                 }
             }
+            counts.1 += fetcher.executed_count;
         }
-        Ok(downloaded_count)
+    }
+
+    /// Runs one local scan of all heights and IDs, and decides the suspect heights. Returns the
+    /// damaged files that it knows then.
+    pub fn scrub_store(&self) -> Vec<String> {
+        let mut scrubber = Scrubber::new(self.store.clone());
+        while !scrubber.is_local_scan_finished() {
+            scrubber.run_step(Default::default());
+        }
+        while scrubber.check_suspects().unwrap_or(false) {}
+        self.store.damage.list_unrestored_files()
     }
 
     /// Takes the missing chunks from `chain`, and returns their heights.
@@ -383,6 +410,7 @@ impl TestValidator {
                 let bundles = chain.get_block(height).batches[author].1.iter();
                 let chunks = bundles.map(|x| Some(x.chunks.get_validator_chunk(self.own_index)));
                 repair.write_repaired_chunks(&[RepairedBatch {
+                    height,
                     sequence,
                     chunks: chunks.collect(),
                 }])?;
@@ -443,7 +471,7 @@ pub fn copy_store_by_snapshot(
 ) -> Result<()> {
     install_snapshot(chain, source, file_system.clone(), own_index, config)?;
     let validator = TestValidator::open(file_system, chain.network.clone(), own_index, config)?;
-    let mut writer = validator.store.take_backfill_writer()?.expect("heights are missing");
-    (writer.get_remaining_heights())
-        .try_for_each(|height| writer.append_block(chain.build_backfill_block(height, false)))
+    let mut fetcher = HistoryFetcher::start(&validator.store)?.expect("heights are missing");
+    (validator.store.get_missing_heights())
+        .try_for_each(|height| fetcher.append_block(chain.build_backfill_block(height, false)))
 }

@@ -9,11 +9,11 @@ use crate::{Store, checkpoint::SavedState, error::Result, history::ID_CHAIN_NAME
 const PROGRESS_INTERVAL_HEIGHTS: u64 = 1 << 14;
 
 impl Store {
-    /// Returns whether the executor must get no block until a pass has restored the known damage,
+    /// Returns whether the executor must get no block until the known damage is restored,
     /// because the next block first reads every height of release 0.1.0.
     pub fn is_upgrade_blocked(&self) -> bool {
         let checkpoint = *self.durable_checkpoint.lock();
-        !checkpoint.has_accumulator && checkpoint.executed_height > 0 && self.needs_restoration()
+        !checkpoint.has_accumulator && checkpoint.executed_height > 0 && self.damage.has_heights()
     }
 
     /// Reads the whole history once, to compute the accumulator of `state` and to write the ID
@@ -34,6 +34,7 @@ impl Store {
         }
         state.ledger.set_accumulator(accumulator);
         state.has_accumulator = true;
+        self.publish_id_chain(&state.ledger);
         Ok(())
     }
 }

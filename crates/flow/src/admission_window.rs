@@ -4,33 +4,38 @@
 //! faster than that it grows several times in each round trip, and while they are slower it shrinks,
 //! whichever resource is the bottleneck. See `journal/admission-window.md`.
 
-use pelham_types::{Header, Height, Timing};
+use std::collections::BTreeMap;
+
+use pelham_types::{Timing, ValidatorIndex, client_protocol::HEARTBEAT_INTERVAL};
 
 use crate::config::{
-    BURST_TRANSFERS, MAX_RATED_LATENCY_FACTOR, MIN_OVERLOAD_TRANSFERS_PER_SECOND,
-    MIN_QUEUE_TRANSFERS, MIN_WINDOW_TRANSFERS, get_target_latency_ms,
+    INITIAL_TRANSFERS, MAX_RATED_LATENCY_FACTOR, MIN_QUEUE_TRANSFERS, MIN_WINDOW_TRANSFERS,
+    get_target_latency_ms,
 };
 
 /// The time constant of all estimates.
 const MEMORY_MS: f64 = 1000.0;
 
-/// One client's estimates of its throughput, its latency and its share of the network's load.
+/// A gateway repeats its fair window with each heartbeat, for as long as there is one.
+const FAIR_WINDOW_LIFETIME_MS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64 + 50;
+
+/// One client's estimates of its throughput and its latency, and its gateways' grants.
 #[derive(Default)]
 pub struct AdmissionWindow {
     target_latency_ms: f64,
+    /// The member's, in transfers per second, or 0.
+    rate_limit: u32,
     now_ms: u64,
-    /// The highest block that `block_entry_count` includes.
-    height: Height,
     /// Until this time, gateways have proved that the network has no spare capacity.
     full_until_ms: u64,
+    /// Each gateway's last fair window, and its time.
+    fair_windows: BTreeMap<ValidatorIndex, (u32, u64)>,
     // These sums decay with `MEMORY_MS`.
     answered_count: f64,
     latency_sum_ms: f64,
-    own_entry_count: f64,
-    block_entry_count: f64,
     /// The time for which there have been results.
     active_ms: f64,
-    /// The most transfers that the client's share can justify, as of its last results.
+    /// The most transfers that a grant can justify, as of its last results.
     max_rated_count: f64,
 }
 
@@ -40,24 +45,24 @@ impl AdmissionWindow {
         Self { target_latency_ms: get_target_latency_ms(timing) as f64, ..Self::default() }
     }
 
+    /// Replaces the timing, whose tick the validators may have chosen above the configured one.
+    pub fn set_timing(&mut self, timing: Timing) {
+        self.target_latency_ms = get_target_latency_ms(timing) as f64;
+    }
+
+    /// Lets a client without history have a second of its member's `rate_limit` unanswered.
+    pub fn set_rate_limit(&mut self, rate_limit: Option<u32>) {
+        self.rate_limit = rate_limit.unwrap_or(0);
+    }
+
     /// Ages the estimates.
     pub fn advance_time(&mut self, now_ms: u64) {
         let decay = (-(now_ms.saturating_sub(self.now_ms) as f64) / MEMORY_MS).exp();
         self.now_ms = self.now_ms.max(now_ms);
+        self.fair_windows.retain(|_, (_, time_ms)| now_ms <= *time_ms + FAIR_WINDOW_LIFETIME_MS);
         self.answered_count *= decay;
         self.latency_sum_ms *= decay;
-        self.own_entry_count *= decay;
-        self.block_entry_count *= decay;
         self.active_ms = self.active_ms * decay + MEMORY_MS * (1.0 - decay);
-    }
-
-    /// Records that the client has `entry_count` of the entries of the block with `header`.
-    pub fn record_entries(&mut self, header: &Header, entry_count: usize) {
-        self.own_entry_count += entry_count as f64;
-        if header.height > self.height {
-            self.height = header.height;
-            self.block_entry_count += f64::from(header.entry_count);
-        }
     }
 
     /// Records that `transfer_count` transfers have got their results after `latency_ms`.
@@ -68,6 +73,18 @@ impl AdmissionWindow {
         self.answered_count += transfer_count as f64;
         self.latency_sum_ms += transfer_count as f64 * latency_ms as f64;
         self.max_rated_count = MAX_RATED_LATENCY_FACTOR * self.count_within_target(MEMORY_MS / 4.0);
+    }
+
+    /// Records that `gateway` grants the client `transfer_count` of what the network can certify in time.
+    pub fn record_fair_window(&mut self, gateway: ValidatorIndex, transfer_count: u32) {
+        self.fair_windows.insert(gateway, (transfer_count, self.now_ms));
+    }
+
+    /// Returns the median fair window, if most of `gateway_count` gateways report one.
+    fn get_fair_count(&self, gateway_count: usize) -> Option<f64> {
+        let mut counts = Vec::from_iter(self.fair_windows.values().map(|(count, _)| *count));
+        counts.sort_unstable();
+        (2 * counts.len() > gateway_count).then(|| counts[counts.len() / 2].into())
     }
 
     /// Records that much of the client's load finds no gateway with room.
@@ -85,18 +102,16 @@ impl AdmissionWindow {
         (self.count_within_target(MEMORY_MS / 4.0) / 4.0).max(MIN_QUEUE_TRANSFERS) as u64
     }
 
-    /// Returns the most transfers that should be unanswered.
-    pub fn get_size(&self) -> u64 {
+    /// Returns the most transfers that should be unanswered, while `gateway_count` gateways respond.
+    pub fn get_size(&self, gateway_count: usize) -> u64 {
         let latency_ms = self.latency_sum_ms / (self.answered_count + 1.0);
         let measured_count = self.count_within_target(latency_ms.clamp(MEMORY_MS / 4.0, MEMORY_MS));
         // An attack raises the latency too, and a smaller window would not lower it again.
-        let share = (self.own_entry_count / self.block_entry_count.max(1.0)).min(1.0);
-        let overload_count =
-            share * MIN_OVERLOAD_TRANSFERS_PER_SECOND * self.target_latency_ms / 1000.0;
-        let rated_count =
-            (overload_count.powi(2) / measured_count.max(1.0)).min(self.max_rated_count);
-        let burst_count =
-            BURST_TRANSFERS * (1.8 - 2.0 * latency_ms / self.target_latency_ms).clamp(0.0, 1.0);
+        let fair_count = self.get_fair_count(gateway_count).unwrap_or(0.0);
+        let rated_count = fair_count.min(self.max_rated_count);
+        let initial_count = INITIAL_TRANSFERS.max(self.rate_limit.into());
+        let burst_count = initial_count.max(fair_count)
+            * (1.8 - 2.0 * latency_ms / self.target_latency_ms).clamp(0.0, 1.0);
         // The first results of a load do not show yet what the client can settle.
         let is_measured = self.active_ms >= MEMORY_MS / 2.0 && self.answered_count >= 1.0;
         let burst_count = if self.is_network_full() && is_measured { 0.0 } else { burst_count };
@@ -114,34 +129,22 @@ impl AdmissionWindow {
 mod tests {
     use std::collections::VecDeque;
 
-    use pelham_types::Digest;
-
     use super::*;
 
     /// Offers `offered_count` transfers every 10 ms for 20 s, to a queue that serves `capacity_count` in
-    /// that time, each after at least `base_ms`. Returns the results per second and the highest
-    /// latency, both of the last 10 s.
+    /// that time, each after at least `base_ms`. The client is its gateway's only debtor. Returns the
+    /// results per second and the highest latency, both of the last 10 s.
     fn simulate_load(offered_count: u64, capacity_count: u64, base_ms: u64) -> (u64, u64) {
         let mut window = AdmissionWindow::new(Timing::from_round_trip(30));
         let (mut pending, mut answered_count, mut max_ms) = (VecDeque::new(), 0, 0);
         for now_ms in (10..=20_000).step_by(10) {
             window.advance_time(now_ms);
-            let free_count = window.get_size().saturating_sub(pending.len() as u64);
+            window.record_fair_window(ValidatorIndex(0), 60_000.min(8 * pending.len() as u32));
+            let free_count = window.get_size(1).saturating_sub(pending.len() as u64);
             pending.extend((0..offered_count.min(free_count)).map(|_| now_ms));
             let due_count = pending.partition_point(|time_ms| time_ms + base_ms <= now_ms);
             let count = due_count.min(capacity_count as usize);
             let Some(admitted_at_ms) = pending.drain(..count).next() else { continue };
-            let (height, entry_count, zero) = (now_ms, count as u32, Digest::ZERO);
-            let header = Header {
-                height,
-                previous_header: zero,
-                block_digest: zero,
-                time_ms: now_ms,
-                entry_count,
-                outcomes_root: zero,
-                balances_root: zero,
-            };
-            window.record_entries(&header, count);
             window.record_results(count, now_ms - admitted_at_ms);
             if now_ms > 10_000 {
                 (answered_count, max_ms) =
@@ -160,8 +163,20 @@ mod tests {
     }
 
     #[test]
+    fn only_a_majority_of_gateways_widens_the_window_and_only_while_it_repeats_that() {
+        let mut window = AdmissionWindow::new(Timing::from_round_trip(30));
+        let initial_size = window.get_size(7);
+        (0..3).for_each(|index| window.record_fair_window(ValidatorIndex(index), u32::MAX));
+        assert_eq!(window.get_size(7), initial_size);
+        (3..7).for_each(|index| window.record_fair_window(ValidatorIndex(index), 40_000));
+        assert_eq!(window.get_size(7), 40_000 + MIN_WINDOW_TRANSFERS as u64);
+        window.advance_time(FAIR_WINDOW_LIFETIME_MS + 1);
+        assert_eq!(window.get_size(7), initial_size);
+    }
+
+    #[test]
     fn rated_load_passes_a_network_that_is_slow_for_another_reason() {
-        let (rate, max_ms) = simulate_load(300, 1000, 2500);
-        assert!(rate > 28_500 && max_ms == 2500, "{rate}/s, {max_ms} ms");
+        let (rate, max_ms) = simulate_load(300, 1000, 1900);
+        assert!(rate > 28_500 && max_ms == 1900, "{rate}/s, {max_ms} ms");
     }
 }

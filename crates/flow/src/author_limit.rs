@@ -4,14 +4,23 @@
 //! weight, or half of that weight while batches finalize or execute slowly, and W is the median of the
 //! advertisements. Byzantine authors and validators control neither median, and a validator that is
 //! slow or cut off follows the others instead of delaying honest batches.
+//!
+//! If every member has a rate limit, W rises faster and tolerates more delay, up to the *rated weight*:
+//! that of all members at their limits.
 
 use std::collections::BTreeMap;
 
-use pelham_types::{BATCH_WINDOW_ROUNDS, BatchName, Round, Timing, ValidatorIndex};
+use pelham_types::{
+    BATCH_WINDOW_ROUNDS, BatchName, Configuration, Height, Round, Timing, ValidatorIndex,
+};
 
-use crate::config::{
-    AUTHOR_BURST_ROUNDS, MAX_FINALIZATION_ROUNDS, MAX_ROUND_FACTOR, MIN_AUTHORS_WEIGHT_PER_SECOND,
-    MIN_ROUND_MS,
+use crate::{
+    config::{
+        AUTHOR_BURST_ROUNDS, MAX_FINALIZATION_ROUNDS, MAX_RATED_FINALIZATION_ROUNDS,
+        MAX_ROUND_FACTOR, MIN_AUTHORS_WEIGHT_PER_SECOND, MIN_COST_PER_TRANSFER, MIN_ROUND_MS,
+        RATED_WEIGHT_FACTOR,
+    },
+    iter_rate_limits,
 };
 
 /// The rounds over which finalized weight is averaged.
@@ -40,7 +49,12 @@ pub struct AuthorLimit {
     pending: BTreeMap<BatchName, (u32, u64)>,
     /// The times of storage of the batches that were finalized since the last advertisement.
     storage_times_us: Vec<u64>,
-    is_slow: bool,
+    /// The median time from storage to finalization, in the last round that finalized a batch.
+    finalization_us: u64,
+    /// One author's part of the rated weight, or 0 if a member has no rate limit.
+    rated_weight_per_second: u64,
+    /// The height of the configuration that has those limits.
+    configuration_height: Option<Height>,
     round: Round,
     /// The round and the time of the last advertisement.
     last_advertisement: (Round, u64),
@@ -64,9 +78,21 @@ impl AuthorLimit {
             authors: vec![author; author_count],
             pending: BTreeMap::new(),
             storage_times_us: Vec::new(),
-            is_slow: false,
+            finalization_us: 0,
+            rated_weight_per_second: 0,
+            configuration_height: None,
             round: 0,
             last_advertisement: (0, 0),
+        }
+    }
+
+    /// Applies the members' rate limits.
+    pub fn set_configuration(&mut self, configuration: &Configuration) {
+        if self.configuration_height.replace(configuration.height) != Some(configuration.height) {
+            let rates = iter_rate_limits(configuration).map(|(_, rate)| rate.map(u64::from));
+            let total_rate = rates.sum::<Option<u64>>().unwrap_or(0);
+            self.rated_weight_per_second =
+                MIN_COST_PER_TRANSFER * total_rate / self.authors.len() as u64;
         }
     }
 
@@ -133,12 +159,19 @@ impl AuthorLimit {
         self.round_us =
             (7 * self.round_us + round_us.min(MAX_ROUND_FACTOR * self.configured_round_us)) / 8;
         if let Some(stored_at_us) = find_median(std::mem::take(&mut self.storage_times_us)) {
-            self.is_slow =
-                now_us > stored_at_us + MAX_FINALIZATION_ROUNDS * self.configured_round_us;
+            self.finalization_us = now_us.saturating_sub(stored_at_us);
         }
         let weights = self.authors.iter().map(|author| author.finalized_weight_per_round as u32);
-        let weight = find_median(weights.collect())?;
-        let weight = if self.is_slow || has_executor_backlog { weight / 2 } else { 2 * weight };
+        let median = find_median(weights.collect())?;
+        let is_timely = |max_rounds: u64| {
+            !has_executor_backlog && self.finalization_us <= max_rounds * self.configured_round_us
+        };
+        let mut weight = if is_timely(MAX_FINALIZATION_ROUNDS) { 2 * median } else { median / 2 };
+        if is_timely(MAX_RATED_FINALIZATION_ROUNDS) {
+            let rated_weight =
+                self.rated_weight_per_second.saturating_mul(self.round_us) / 1_000_000;
+            weight = weight.max(rated_weight.min((RATED_WEIGHT_FACTOR * median).into()) as u32);
+        }
         let weight = weight
             .max((u64::from(self.min_weight) * self.round_us / self.configured_round_us) as u32);
         self.handle_advertisement(own_index, weight);
@@ -153,34 +186,48 @@ fn find_median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
 
 #[cfg(test)]
 mod tests {
+    use pelham_types::{FaultBounds, Network, development::DevelopmentNetwork};
+
     use super::*;
 
-    /// `busy_count` of 120 authors use their whole allowance for 200 rounds, and 33 validators
-    /// advertise `false_weight`. Returns the last W.
-    fn compute_limit(busy_count: u16, delay_us: u64, false_weight: u32) -> u32 {
+    /// Returns the limit of 120 authors, in a network of four members with `rates`.
+    fn create_limit(rates: [Option<u32>; 4]) -> AuthorLimit {
+        let bounds = FaultBounds::from_validator_count(4).unwrap();
+        let genesis = DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis;
+        let mut configuration = (*Network::new(genesis).unwrap().genesis_configuration).clone();
+        (0..4).for_each(|x| configuration.members[x].max_transfers_per_second = rates[x]);
         let mut limit = AuthorLimit::new(120, Timing::from_round_trip(30), 4096);
+        limit.set_configuration(&configuration);
+        limit
+    }
+
+    /// `busy_count` authors use their whole allowance, and 33 validators advertise `false_weight`.
+    fn run_round(
+        limit: &mut AuthorLimit,
+        round: Round,
+        busy_count: u16,
+        (stored_at_us, now_us): (u64, u64),
+        false_weight: u32,
+    ) {
+        limit.advance_round(round);
+        for name in (0..busy_count).map(ValidatorIndex).map(|author| BatchName { round, author }) {
+            assert!(limit.has_tokens(name.author));
+            limit.charge_batch(stored_at_us, name, limit.get_allowance(name.author, false));
+            limit.record_finalized(name);
+        }
+        let weight = limit.poll_advertisement(now_us, ValidatorIndex(0), false).unwrap();
+        for index in 0..120 {
+            let advertised = if index < 87 { weight } else { false_weight };
+            limit.handle_advertisement(ValidatorIndex(index), advertised);
+        }
+    }
+
+    /// Returns W after 200 rounds without rate limits, of which the last 100 have `delay_us`.
+    fn compute_limit(busy_count: u16, delay_us: u64, false_weight: u32) -> u32 {
+        let mut limit = create_limit([None; 4]);
         for round in 1..=200 {
-            limit.advance_round(round);
-            for name in
-                (0..busy_count).map(ValidatorIndex).map(|author| BatchName { round, author })
-            {
-                assert!(limit.has_tokens(name.author));
-                limit.charge_batch(0, name, limit.get_allowance(name.author, false));
-                limit.record_finalized(name);
-            }
-            let weight = limit
-                .poll_advertisement(
-                    if round > 100 { delay_us } else { 0 },
-                    ValidatorIndex(0),
-                    false,
-                )
-                .unwrap();
-            (0..120).for_each(|x| {
-                limit.handle_advertisement(
-                    ValidatorIndex(x),
-                    if x < 87 { weight } else { false_weight },
-                )
-            });
+            let now_us = if round > 100 { delay_us } else { 0 };
+            run_round(&mut limit, round, busy_count, (0, now_us), false_weight);
         }
         limit.weight_per_round
     }
@@ -190,5 +237,24 @@ mod tests {
         assert_eq!(compute_limit(77, 300_000, 0), 4096);
         assert_eq!(compute_limit(33, 300_000, u32::MAX), 150);
         assert_eq!(compute_limit(120, 700_000, u32::MAX), 150);
+    }
+
+    #[test]
+    fn rate_limits_of_all_members_sustain_their_weight_under_the_delays_of_an_attack() {
+        let rates = [Some(150_000); 4];
+        let compute_weight = |rates, busy_count: u16, delay_us| {
+            let mut limit = create_limit(rates);
+            for round in 1..=200 {
+                let now_us = 2_000_000 + 100_000 * round;
+                run_round(&mut limit, round, busy_count, (now_us - delay_us, now_us), u32::MAX);
+            }
+            limit.weight_per_round
+        };
+        // 600,000 transfers a second cost 3 each, in 10 rounds of 120 authors. The least weight is 300.
+        assert_eq!(compute_weight(rates, 77, 800_000), 1500);
+        assert_eq!(compute_weight(rates, 77, 300_000), 4096);
+        assert_eq!(compute_weight(rates, 77, 1_300_000), 300);
+        assert_eq!(compute_weight(rates, 33, 300_000), 300);
+        assert_eq!(compute_weight([rates[0], rates[1], rates[2], None], 77, 800_000), 300);
     }
 }

@@ -17,6 +17,12 @@ pub const AUTHOR_BURST_ROUNDS: i64 = 4;
 /// configured rounds. It takes 4 without faults, and about 10 under attack. 15 carried half as much again,
 /// but let a flood of settling transfers overload the executors: see journal/large-banks.md.
 pub const MAX_FINALIZATION_ROUNDS: u64 = 12;
+/// Where every member has a rate limit, the limits state the load for which the operators have sized
+/// the validators. Up to that load, the authors' limit is this multiple of the median author's weight,
+/// so it doubles in 5 rounds. See journal/throughput-ceilings.md.
+pub(crate) const RATED_WEIGHT_FACTOR: u32 = 4;
+/// Replaces [`MAX_FINALIZATION_ROUNDS`] up to that load, which takes 12 to 16 under attack.
+pub(crate) const MAX_RATED_FINALIZATION_ROUNDS: u64 = 24;
 /// Disks and processors do not get faster with a shorter configured round.
 pub(crate) const MIN_ROUND_MS: u64 = 50;
 /// The cost of a bundle is its weight, but at least this for each transfer: what one of 2 KB weighs at
@@ -28,7 +34,8 @@ pub(crate) const DEFAULT_DEBTOR_RATE: u64 = 30_000;
 /// It can send more while the uncertified cost is below what the network certifies in this many
 /// configured rounds. A flood raises the mean time to a certificate to that, and the longest to over three times that.
 pub(crate) const WINDOW_ROUNDS: u64 = 10;
-/// The weight that a debtor may submit to all gateways together before any of it settles.
+/// The weight that a debtor may submit to all gateways together before any of it settles, or a second
+/// of its rate limit if that is more.
 pub const INITIAL_CREDIT_WEIGHT: f64 = 131_072.0;
 /// The credit that settled weight earns, and that a wholly rejected bundle loses, as a multiple of
 /// that weight. A debtor is unrestricted while a quarter of its weight settles.
@@ -73,13 +80,15 @@ pub const EXTENSION_INTERVAL_US: u64 = 50_000;
 pub const TIMEOUT_EXTENSION_US: u64 = 5 * EXTENSION_INTERVAL_US;
 
 /// Below this rate of the whole network, a high latency is more likely an attack than an overload,
-/// and the window grows with the square of the ratio. At the peak load it holds 3.3 s.
+/// so gateways grant windows for this rate. At the peak load they hold 2 s.
 pub(crate) const MIN_OVERLOAD_TRANSFERS_PER_SECOND: f64 = 50_000.0;
 /// The window grows by at most this factor for that reason.
 pub(crate) const MAX_RATED_LATENCY_FACTOR: f64 = 4.0;
-/// The least window while receipts are prompt: 2 s of the largest bank, which
-/// thus needs no history.
-pub(crate) const BURST_TRANSFERS: f64 = 16_384.0;
+/// The least window while receipts are prompt: what the largest bank sends in the 250 ms until gateways
+/// have seen its first batches and grant more. Forty banks together have under 2 s of the least capacity.
+pub(crate) const INITIAL_TRANSFERS: f64 = 2048.0;
+/// A gateway grants a debtor at most this multiple of its uncertified transfers.
+pub(crate) const MAX_GRANT_FACTOR: f64 = 8.0;
 /// The transfers that may wait for their signature or for a gateway, unless a quarter of the measured
 /// window is more. It bounds what a client takes before the first sign of an overload.
 pub(crate) const MIN_QUEUE_TRANSFERS: f64 = 4096.0;
@@ -203,8 +212,9 @@ const fn create_budget(
 }
 
 /// Writes to all holders together. A write costs each side three packets, however many requests it
-/// carries. The burst lets two reads ask every honest holder of 120.
-pub const HOLDER_WRITE_RATE: crate::Rate = crate::Rate { per_second: 500, burst: 180 };
+/// carries. The rate lets a request batch ask 50 holders in each configured round, and the burst lets two
+/// ask every honest holder of 120.
+pub const HOLDER_WRITE_RATE: crate::Rate = crate::Rate { per_second: 1000, burst: 180 };
 /// The bytes of whole chunks that reads may fetch after a mismatch.
 pub const RECONSTRUCTION_RATE: crate::Rate =
     crate::Rate { per_second: 8_000_000, burst: 4_000_000 };
@@ -216,7 +226,7 @@ pub const SPARE_CONNECTION_RATE: crate::Rate = crate::Rate { per_second: 4, burs
 pub const PAGE_SOURCE_COUNT: usize = 3;
 /// The members form this many groups, each with its own first read replicas. A replica's
 /// concurrent reads share their packets, so fewer groups cost the holders less.
-pub const REPLICA_GROUP_COUNT: usize = 6;
+pub const REPLICA_GROUP_COUNT: usize = 4;
 /// The number of read replicas that announce to a client. Under attack each is cut off or lacks the
 /// batch in about one read of five, and one late payload holds up the stream.
 pub const ANNOUNCER_COUNT: usize = 3;
@@ -249,6 +259,9 @@ pub struct ReadTiming {
     /// The same for payloads, which take a round trip to the replica, its wait for a request batch,
     /// and two round trips to holders.
     pub payload_hedge_us: u64,
+    /// A read of announced payloads is overdue this much sooner. It waits for no request batch, and
+    /// asks the right holders at once.
+    pub announced_discount_us: u64,
     /// The time that a full window of payloads should take. It stays below the longest hedge delay,
     /// so that replicas on a saturated link keep their rank.
     pub download_horizon_us: u64,
@@ -264,8 +277,9 @@ impl ReadTiming {
             slice_hedge_us: 40_000 + 2 * round_trip_us,
             query_hedge_us: 150_000 + 4 * round_trip_us,
             payload_hedge_us: 100_000 + 4 * round_trip_us,
+            announced_discount_us: 30_000 + 2 * round_trip_us,
             download_horizon_us: 400_000 + 4 * round_trip_us,
-            announcement_interval_us: 1000 * timing.get_round_ms() + round_trip_us,
+            announcement_interval_us: 1000 * timing.get_round_ms(),
         }
     }
 }

@@ -7,7 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use pelham_types::{AccountId, BatchName, Bundle, FaultBounds, Kind, Round, Timing};
+use pelham_types::{
+    AccountId, AccountStatus, BatchName, Bundle, Configuration, FaultBounds, Kind, Round, Timing,
+    compute_weight,
+};
 
 use crate::{
     Rate, TokenBucket,
@@ -15,15 +18,23 @@ use crate::{
         CREDIT_FACTOR, CREDIT_WEIGHT_PER_SECOND, DEFAULT_DEBTOR_RATE, INITIAL_CREDIT_WEIGHT,
         MAX_HISTORY_WEIGHT_PER_SECOND, MIN_COST_PER_TRANSFER, SHARE_HISTORY_S,
     },
+    fair_window::{BundleCounts, FairWindow},
     network_window::NetworkWindow,
     stall_window::StallWindow,
 };
 
+/// The weight of a transfer of 8 KiB. A rate limit counts larger ones in proportion.
+const MAX_RATED_TRANSFER_WEIGHT: u64 = 5;
 const UPDATE_INTERVAL_US: u64 = 20_000;
 /// A debtor within the default rate is assumed to use one gateway in this many.
 const SPREAD_DIVISOR: u64 = 4;
 /// The debt that spare capacity leaves, so that a debtor has its rate again soon after a burst.
 const MAX_SPARE_DEBT_US: u64 = 1_000_000;
+/// A longer tick shows that the validator is short of CPU time. The credit that needs no settlement
+/// shrinks in proportion, so junk takes the same share of each round. See `journal/junk-credit.md`.
+const MAX_FULL_CREDIT_TICK_MS: f64 = 25.0;
+/// The initial credit shrinks only to this fraction, which the largest bank's first bundles need.
+const MIN_INITIAL_CREDIT_FRACTION: f64 = 0.5;
 
 /// What a bundle counts toward its debtor's limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,6 +43,8 @@ pub struct BundleLoad {
     pub weight: u32,
     /// The groups, except for a creditor's answers, whose number its debtors choose.
     pub transfer_count: u64,
+    /// Those answers.
+    pub answer_count: u64,
     /// What counts toward the default rate: the weight, but at least a minimum for each transfer.
     pub cost: u64,
 }
@@ -62,6 +75,7 @@ struct Debtor {
 #[derive(Default)]
 pub struct DebtorLimit {
     gateway_count: f64,
+    tick_ms: f64,
     debtors: BTreeMap<AccountId, Debtor>,
     /// The sum of the rate limits, if every member has one.
     total_rate: Option<f64>,
@@ -69,6 +83,7 @@ pub struct DebtorLimit {
     total_settled_weight: f64,
     updated_at_us: u64,
     window: NetworkWindow,
+    fair_window: FairWindow,
     stall_window: StallWindow,
 }
 
@@ -84,7 +99,14 @@ impl BundleLoad {
         let weight = bundle.get_weight() - key_count;
         let transfer_count = bundle.instructions.len() as u64 - u64::from(key_count + answer_count);
         let cost = u64::from(weight - answer_count).max(MIN_COST_PER_TRANSFER * transfer_count);
-        Self { weight, transfer_count, cost: if transfer_count == 0 { 0 } else { cost } }
+        let cost = if transfer_count == 0 { 0 } else { cost };
+        Self { weight, transfer_count, answer_count: answer_count.into(), cost }
+    }
+
+    /// Returns what counts toward a rate limit, which thus bounds the bytes too.
+    fn count_rated_transfers(&self) -> u64 {
+        let content_cost = self.cost.saturating_sub(compute_weight(0, 0).into());
+        self.transfer_count.max(content_cost / MAX_RATED_TRANSFER_WEIGHT)
     }
 }
 
@@ -95,6 +117,25 @@ impl Default for Debtor {
     }
 }
 
+impl Debtor {
+    /// Returns the credit at one of `gateway_count` gateways before anything has settled.
+    fn get_initial_credit(&self, gateway_count: f64) -> f64 {
+        let rated_weight = MIN_COST_PER_TRANSFER * u64::from(self.rate_limit.unwrap_or(0));
+        INITIAL_CREDIT_WEIGHT.max(rated_weight as f64) / gateway_count
+    }
+}
+
+/// Iterates over the members, each with its limit in transfers per second. It omits removed ones: some
+/// rules need every member to have a limit, and no operation can give a removed one any.
+pub fn iter_rate_limits(
+    configuration: &Configuration,
+) -> impl Iterator<Item = (AccountId, Option<u32>)> {
+    let members = configuration
+        .iter_accounts()
+        .filter(|(_, account)| account.status != AccountStatus::Removed);
+    members.map(|(member, account)| (member, account.max_transfers_per_second))
+}
+
 fn create_bucket(per_second: u64) -> TokenBucket {
     TokenBucket::new(Rate { per_second, burst: per_second })
 }
@@ -102,8 +143,13 @@ fn create_bucket(per_second: u64) -> TokenBucket {
 impl DebtorLimit {
     /// Creates full buckets and an empty window.
     pub fn new(bounds: FaultBounds, timing: Timing) -> Self {
-        let window = NetworkWindow::new(bounds, timing);
-        Self { gateway_count: bounds.validator_count as f64, window, ..Self::default() }
+        let (window, fair_window) = (NetworkWindow::new(bounds, timing), FairWindow::new(timing));
+        Self {
+            gateway_count: bounds.validator_count as f64,
+            window,
+            fair_window,
+            ..Self::default()
+        }
     }
 
     /// Applies every member's limit in transfers per second.
@@ -135,19 +181,33 @@ impl DebtorLimit {
         }
     }
 
+    /// Sets the timing of the gateway's validator, whose tick can exceed the configured one.
+    pub fn set_timing(&mut self, timing: Timing) {
+        self.tick_ms = timing.tick_ms as f64;
+        self.fair_window.set_timing(timing);
+    }
+
+    /// Returns the fraction of the initial credit, and that of the credit per second, that apply.
+    fn get_credit_fractions(&self) -> (f64, f64) {
+        let fraction = MAX_FULL_CREDIT_TICK_MS / self.tick_ms.max(MAX_FULL_CREDIT_TICK_MS);
+        (fraction.max(MIN_INITIAL_CREDIT_FRACTION), fraction)
+    }
+
     /// Records that the gateway's validator has entered `round`.
     pub fn start_round(&mut self, now_us: u64, round: Round) {
         self.stall_window.start_round(now_us);
         self.window.start_round(round);
+        self.fair_window.start_round(round);
     }
 
     /// Returns whether `debtor` has credit for another bundle, and is within its rate if the bundle
     /// `has_transfers`.
     pub fn is_admitted(&mut self, now_us: u64, id: AccountId, has_transfers: bool) -> bool {
         self.advance_time(now_us);
+        let (initial_fraction, _) = self.get_credit_fractions();
         let debtor = self.debtors.entry(id).or_default();
         let tokens = debtor.bucket.count_tokens(now_us);
-        debtor.used_credit < INITIAL_CREDIT_WEIGHT / self.gateway_count
+        debtor.used_credit < initial_fraction * debtor.get_initial_credit(self.gateway_count)
             && match debtor.rate_limit {
                 _ if !has_transfers => true,
                 Some(_) => tokens > 0,
@@ -167,6 +227,17 @@ impl DebtorLimit {
                 .max(1.0 / self.gateway_count),
         };
         (debtor.recent_weight / share) as u64
+    }
+
+    /// Returns `debtor`'s part of the transfers that the network can certify in time, if it has
+    /// uncertified ones.
+    pub fn get_fair_window(&self, debtor: AccountId) -> Option<u32> {
+        self.fair_window.get_part(debtor)
+    }
+
+    /// Returns a counter that rises whenever a fair window may have doubled or halved.
+    pub fn count_window_signals(&self) -> u64 {
+        self.fair_window.signal_count
     }
 
     /// Takes `weight` of credit for a submitted bundle, or returns it if `weight` is negative.
@@ -189,11 +260,13 @@ impl DebtorLimit {
     ) {
         self.advance_time(now_us);
         self.window.record_stored(batch, load.cost);
+        let (payment_count, answer_count) = (load.cost / MIN_COST_PER_TRANSFER, load.answer_count);
+        self.fair_window.record_stored(batch, debtor, BundleCounts { payment_count, answer_count });
         let Debtor { rate_limit, bucket, recent_weight, .. } =
             self.debtors.entry(debtor).or_default();
         *recent_weight += f64::from(load.weight);
         if rate_limit.is_some() {
-            bucket.charge_tokens(now_us, load.transfer_count);
+            bucket.charge_tokens(now_us, load.count_rated_transfers());
         } else if bucket.get_delay_us(now_us, 0) < MAX_SPARE_DEBT_US {
             bucket.charge_tokens(now_us, load.cost);
         }
@@ -208,13 +281,14 @@ impl DebtorLimit {
         *recent_weight += f64::from(load.weight);
         if let Some(rate) = *rate_limit {
             let kept_count = bucket.count_tokens(now_us).saturating_sub(rate.into());
-            bucket.charge_tokens(now_us, load.transfer_count.min(kept_count));
+            bucket.charge_tokens(now_us, load.count_rated_transfers().min(kept_count));
         }
     }
 
     /// Records that a certified block includes `batch`.
     pub fn record_certified(&mut self, batch: BatchName) {
         self.window.record_certified(batch);
+        self.fair_window.record_certified(batch);
     }
 
     /// Records that `settled_weight` of `debtor`'s transfers has settled, through any gateway.
@@ -234,14 +308,17 @@ impl DebtorLimit {
         BundleEffect { settled_fraction, rejected_fraction }: BundleEffect,
         copy_count: usize,
     ) {
-        let initial_credit = INITIAL_CREDIT_WEIGHT / self.gateway_count;
-        let Debtor { used_credit, recent_weight, .. } = self.debtors.entry(debtor).or_default();
+        let (initial_fraction, _) = self.get_credit_fractions();
+        let debtor = self.debtors.entry(debtor).or_default();
+        let initial_credit = debtor.get_initial_credit(self.gateway_count);
+        let Debtor { used_credit, recent_weight, .. } = debtor;
         *recent_weight += f64::from(weight) * (copy_count - 1) as f64;
         let amount = CREDIT_FACTOR * f64::from(weight);
         *used_credit = if settled_fraction > 0.0 {
             (*used_credit - amount * settled_fraction).max((1.0 - CREDIT_FACTOR) * initial_credit)
         } else {
-            (*used_credit + amount * rejected_fraction).min(initial_credit.max(*used_credit))
+            (*used_credit + amount * rejected_fraction)
+                .min(used_credit.max(initial_fraction * initial_credit))
         };
     }
 
@@ -250,11 +327,14 @@ impl DebtorLimit {
             return;
         }
         let elapsed_s = (now_us - std::mem::replace(&mut self.updated_at_us, now_us)) as f64 / 1e6;
-        let half_credit = INITIAL_CREDIT_WEIGHT / self.gateway_count / 2.0;
-        let indebted_count =
-            self.debtors.values().filter(|x| x.used_credit > half_credit).count().max(1);
-        let refill =
-            CREDIT_WEIGHT_PER_SECOND * elapsed_s / self.gateway_count / indebted_count as f64;
+        let (initial_fraction, refill_fraction) = self.get_credit_fractions();
+        let is_indebted = |x: &&Debtor| {
+            x.used_credit > initial_fraction * x.get_initial_credit(self.gateway_count) / 2.0
+        };
+        let indebted_count = self.debtors.values().filter(is_indebted).count().max(1);
+        let refill = refill_fraction * CREDIT_WEIGHT_PER_SECOND * elapsed_s
+            / self.gateway_count
+            / indebted_count as f64;
         let (recent_decay, history_decay) =
             ((-elapsed_s).exp(), (-elapsed_s / SHARE_HISTORY_S).exp());
         let burst_ms = 1000 + self.stall_window.get_length_us(now_us) / 1000;
@@ -270,6 +350,8 @@ impl DebtorLimit {
         }
         self.total_settled_weight *= history_decay;
         self.window.cost_per_second *= recent_decay;
+        let certified_rate = self.window.cost_per_second / MIN_COST_PER_TRANSFER as f64;
+        self.fair_window.set_known_rate(certified_rate.max(self.total_rate.unwrap_or(0.0)));
     }
 }
 

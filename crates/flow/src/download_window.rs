@@ -7,6 +7,9 @@
 //! On a very slow link even the smallest request takes longer, and copies would keep every response
 //! from ending. A replica that trickles looks the same. So after a stall, while bytes are arriving,
 //! requests are *paced*: one for each delivery, and one *probe* at doubling intervals.
+//!
+//! Pushes share the link, and no window limits them. They would starve the reads of the older payloads
+//! for which a stream waits, so the window is never less than a share of what they deliver.
 
 use std::collections::VecDeque;
 
@@ -16,6 +19,8 @@ use crate::config::{
 
 /// The longest time between two probes.
 const MAX_PROBE_INTERVAL_US: u64 = 60_000_000;
+/// The window holds at least this share of the bytes that are pushed within a horizon.
+const MIN_SHARE_OF_PUSHES: f64 = 0.5;
 
 /// The state of a [`DownloadWindow`] when a request was sent.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +43,8 @@ pub struct DownloadWindow {
     waiting_since_us: u64,
     /// From a stall until a delivery that takes at most the stall timeout.
     pacing: Option<Pacing>,
+    /// The start of the current sample of pushes, and their bytes since then.
+    push_sample: (u64, usize),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +67,7 @@ impl DownloadWindow {
             recent_deliveries: VecDeque::new(),
             waiting_since_us: 0,
             pacing: None,
+            push_sample: (0, 0),
         }
     }
 
@@ -147,6 +155,23 @@ impl DownloadWindow {
         }
     }
 
+    /// Records `size_bytes` of verified pushes. If their share is a window of several requests, the
+    /// link is not slow, so that also ends the pacing.
+    pub fn record_push(&mut self, now_us: u64, size_bytes: usize) {
+        let (started_at_us, earlier_bytes) = self.push_sample;
+        let (elapsed_us, horizon_us) =
+            (now_us.saturating_sub(started_at_us) as f64, self.get_horizon_us());
+        if elapsed_us < horizon_us {
+            self.push_sample.1 += size_bytes;
+            return;
+        }
+        self.push_sample = (now_us, size_bytes);
+        let min_rate = MIN_SHARE_OF_PUSHES * earlier_bytes as f64 / elapsed_us;
+        if min_rate * horizon_us >= (PARTS_PER_WINDOW * MIN_PART_BYTES) as f64 {
+            (self.bytes_per_us, self.pacing) = (self.bytes_per_us.max(min_rate), None);
+        }
+    }
+
     /// Returns the mark of a request that is sent now.
     pub fn mark_request(&self, now_us: u64) -> SendMark {
         SendMark { sent_at_us: now_us, delivered_bytes: self.delivered_bytes }
@@ -208,6 +233,21 @@ mod tests {
             }
         }
         (window.delivered_bytes as f64 / (60 * bytes_per_second) as f64, max_queue_us)
+    }
+
+    #[test]
+    fn stalled_window_keeps_a_share_of_fast_pushes_and_is_paced_beside_slow_ones() {
+        let stall_window = |pushed_bytes_per_ms| {
+            let mut window = DownloadWindow::new(500_000);
+            assert!(window.try_reserve_bytes(0, MIN_PART_BYTES));
+            for now_us in (0..=8_500_000).step_by(1000) {
+                window.detect_stall(now_us);
+                window.record_push(now_us, pushed_bytes_per_ms);
+            }
+            (window.is_paced(8_500_000, true), window.get_limit_bytes())
+        };
+        assert_eq!(stall_window(20_000), (false, 5_000_000));
+        assert_eq!(stall_window(100), (true, MIN_PART_BYTES));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! silent one when its request is overdue, but a late response still counts. Each such hedge
 //! lengthens the next delay, which limits the load that a slow fetch adds.
 
-use pelham_types::ValidatorIndex;
+use pelham_types::{MemberSet, ValidatorIndex};
 
 use crate::{
     PeerRanking, Verdict,
@@ -23,11 +23,35 @@ pub enum Redundancy {
     Spare,
 }
 
+impl Redundancy {
+    fn estimate_success(self, now_us: u64, ranking: &PeerRanking, peer: ValidatorIndex) -> f64 {
+        match self {
+            Self::Exact => 1.0,
+            Self::Spare => ranking.estimate_success(now_us, peer).max(MIN_SUCCESS_RATE),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum PeerState {
     Idle { next_allowed_at_us: u64 },
     Awaited { due_at_us: u64 },
     Overdue,
+}
+
+/// The answers that a fetch lacks from one set of peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Demand {
+    /// The only peers that can answer, or `None` if any can.
+    pub sources: Option<MemberSet>,
+    /// The number of further answers.
+    pub missing_count: usize,
+}
+
+impl Demand {
+    fn has_source(&self, peer: ValidatorIndex) -> bool {
+        self.sources.is_none_or(|sources| sources.contains(peer))
+    }
 }
 
 /// The state of one fetch. Its driver records the requests and responses in the ranking.
@@ -56,37 +80,58 @@ impl HedgedFetch {
         missing_count: usize,
         is_useful: impl Fn(ValidatorIndex) -> bool,
     ) -> Vec<ValidatorIndex> {
-        let overdue_count = self.mark_overdue_requests(now_us);
-        let target = missing_count.max(overdue_count / OVERDUE_REQUESTS_PER_HEDGE) as f64;
-        let get_rate = |peer| match self.redundancy {
-            Redundancy::Exact => 1.0,
-            Redundancy::Spare => ranking.estimate_success(now_us, peer).max(MIN_SUCCESS_RATE),
-        };
-        let awaited = self.peers.iter().filter(|x| matches!(x.1, PeerState::Awaited { .. }));
-        let rates = awaited.map(|&(peer, _)| get_rate(peer));
-        // The mean and the variance of the number of timely answers.
-        let mut mean: f64 = rates.clone().sum();
-        let mut variance: f64 = rates.map(|rate| rate * (1.0 - rate)).sum();
-        let mut requests = Vec::new();
-        if mean.round() >= target {
-            return requests;
-        }
+        let demands = [Demand { sources: None, missing_count }];
+        self.poll_demands(now_us, ranking, &demands, |_, peer| is_useful(peer))
+    }
+
+    /// Like [`Self::poll_requests`] for several `demands`, toward each of which a request to one of its
+    /// sources counts. `is_useful` also gets the demand's index.
+    pub fn poll_demands(
+        &mut self,
+        now_us: u64,
+        ranking: &PeerRanking,
+        demands: &[Demand],
+        is_useful: impl Fn(usize, ValidatorIndex) -> bool,
+    ) -> Vec<ValidatorIndex> {
+        let min_count = self.mark_overdue_requests(now_us) / OVERDUE_REQUESTS_PER_HEDGE;
+        let get_target = |demand: &Demand| demand.missing_count.max(min_count) as f64;
+        let unmet = Vec::from_iter(demands.iter().enumerate().filter(|(_, demand)| {
+            self.estimate_answers(now_us, ranking, demand).0.round() < get_target(demand)
+        }));
         let due_at_us = now_us + (self.delay_factor * ranking.get_hedge_delay_us() as f64) as u64;
-        for (peer, state) in &mut self.peers {
-            let margin = (SPARE_DEVIATIONS * variance.sqrt()).min(target / 2.0);
-            if (mean - margin).round() >= target {
-                break;
-            }
-            if matches!(*state, PeerState::Idle { next_allowed_at_us } if next_allowed_at_us <= now_us)
-                && is_useful(*peer)
-            {
-                let rate = get_rate(*peer);
-                (mean, variance) = (mean + rate, variance + rate * (1.0 - rate));
-                *state = PeerState::Awaited { due_at_us };
-                requests.push(*peer);
+        let mut requests = Vec::new();
+        for (demand_index, demand) in unmet {
+            let (mut mean, mut variance) = self.estimate_answers(now_us, ranking, demand);
+            let target = get_target(demand);
+            for (peer, state) in self.peers.iter_mut().filter(|x| demand.has_source(x.0)) {
+                let margin = (SPARE_DEVIATIONS * variance.sqrt()).min(target / 2.0);
+                if (mean - margin).round() >= target {
+                    break;
+                }
+                if matches!(*state, PeerState::Idle { next_allowed_at_us } if next_allowed_at_us <= now_us)
+                    && is_useful(demand_index, *peer)
+                {
+                    let rate = self.redundancy.estimate_success(now_us, ranking, *peer);
+                    (mean, variance) = (mean + rate, variance + rate * (1.0 - rate));
+                    *state = PeerState::Awaited { due_at_us };
+                    requests.push(*peer);
+                }
             }
         }
         requests
+    }
+
+    /// Returns whether the pending requests probably meet `demand` in time.
+    pub fn expects_answers(&self, now_us: u64, ranking: &PeerRanking, demand: &Demand) -> bool {
+        self.estimate_answers(now_us, ranking, demand).0.round() >= demand.missing_count as f64
+    }
+
+    /// Returns the mean and the variance of the number of timely answers to `demand`.
+    fn estimate_answers(&self, now_us: u64, ranking: &PeerRanking, demand: &Demand) -> (f64, f64) {
+        (self.peers.iter())
+            .filter(|x| matches!(x.1, PeerState::Awaited { .. }) && demand.has_source(x.0))
+            .map(|&(peer, _)| self.redundancy.estimate_success(now_us, ranking, peer))
+            .fold((0.0, 0.0), |(mean, variance), x| (mean + x, variance + x * (1.0 - x)))
     }
 
     /// Postpones the requests that would be overdue at `now_us`, if their peer `is_extended`.
@@ -201,6 +246,19 @@ mod tests {
                 simulate_fetch(&mut ranking, 0, (1, Redundancy::Exact), |x| x.0 < silent_count);
             assert_eq!((duration_us / 1000, request_count), expected);
         }
+    }
+
+    #[test]
+    fn demands_share_the_requests_to_their_common_sources() {
+        let ranking = PeerRanking::new(ValidatorIndex::iter_first(10).collect(), HEDGE_DELAY_US);
+        let mut fetch = HedgedFetch::new(ranking.rank_peers(0), Redundancy::Exact);
+        let demands = [2..6, 3..8, 9..10].map(|range| Demand {
+            sources: Some(ValidatorIndex::iter_range(range).collect()),
+            missing_count: 3,
+        });
+        let requests = fetch.poll_demands(0, &ranking, &demands, |_, _| true);
+        assert_eq!(requests, [2, 3, 4, 5, 9].map(ValidatorIndex));
+        assert_eq!(demands.map(|x| fetch.expects_answers(0, &ranking, &x)), [true, true, false]);
     }
 
     #[test]

@@ -41,8 +41,8 @@ use pelham_storage::StorageError;
 use pelham_sync::{SyncService, Throttle};
 use pelham_types::{
     AccountId, BatchId, CertifiedConfiguration, Configuration, Digest, EncodedBundle, HeaderProof,
-    Height, Network, Round, ValidatorIndex,
-    client_protocol::{Refusal, ServerMessage},
+    Height, MemberSet, Network, Round, ValidatorIndex,
+    client_protocol::{OBSERVER, Refusal, ServerMessage},
 };
 use tokio::{
     sync::{Notify, watch},
@@ -85,12 +85,15 @@ pub type MessageFilter = Arc<dyn Fn(&ServerMessage) -> Option<Duration> + Send +
 pub struct Gateway {
     network: Arc<Network>,
     store: Arc<Store>,
-    sync: Arc<SyncService>,
+    /// `None` in an observer, which has no payloads.
+    sync: Option<Arc<SyncService>>,
     sink: Arc<dyn BundleSink>,
     certified_height: watch::Receiver<Height>,
     /// The last signed height whose certificate a read has awaited, and the end of that wait.
     signed_height_wait: Mutex<(Height, Instant)>,
     state: Arc<GatewayState<Requester>>,
+    /// Follows [`GatewayState::count_window_signals`].
+    window_signals: watch::Receiver<u64>,
     submission_budget: Mutex<SharedBudget>,
     /// Wakes the task that checks the standbys.
     check_signal: Arc<Notify>,
@@ -125,6 +128,26 @@ impl Gateway {
         sync: Arc<SyncService>,
         sink: Arc<dyn BundleSink>,
     ) -> Arc<Self> {
+        Self::start(network, own_index, store, Some(sync), sink)
+    }
+
+    /// Like [`Self::new`], for an observer. It serves no payloads, and gives each member the budget
+    /// of a validator's own.
+    pub fn new_for_observer(
+        network: Arc<Network>,
+        store: Arc<Store>,
+        sink: Arc<dyn BundleSink>,
+    ) -> Arc<Self> {
+        Self::start(network, OBSERVER, store, None, sink)
+    }
+
+    fn start(
+        network: Arc<Network>,
+        own_index: ValidatorIndex,
+        store: Arc<Store>,
+        sync: Option<Arc<SyncService>>,
+        sink: Arc<dyn BundleSink>,
+    ) -> Arc<Self> {
         let (height_sender, certified_height) = watch::channel(0);
         let listener_sender = height_sender.clone();
         store.set_certified_listener(Box::new(move |height| _ = listener_sender.send(height)));
@@ -136,13 +159,23 @@ impl Gateway {
         let (pusher, mut pusher_tasks) = (Arc::new(PayloadPusher::default()), JoinSet::new());
         let (listener_pusher, timing) = (pusher.clone(), ReadTiming::new(network.genesis.timing));
         pusher_tasks.spawn(pusher.clone().run_pushes());
-        pusher_tasks.spawn(pusher.clone().run_announcements(store.clone(), timing));
+        if let Some(sync) = sync.clone() {
+            pusher_tasks.spawn(pusher.clone().run_announcements(
+                store.clone(),
+                sync,
+                sink.clone(),
+                timing,
+            ));
+        }
+        let (signal_sender, window_signals) = watch::channel(0);
         store.pending.set_batch_listener(Box::new(move |batch| {
             if batch.id.name.author == own_index {
                 listener_pusher.record_seal();
             }
             if let Some(state) = listener_state.upgrade() {
                 state.record_stored_batch(started_at.elapsed().as_millis() as u64, batch);
+                let count = state.count_window_signals();
+                signal_sender.send_if_modified(|last| std::mem::replace(last, count) != count);
             }
         }));
 
@@ -166,6 +199,7 @@ impl Gateway {
             certified_height,
             signed_height_wait: Mutex::new((0, started_at)),
             state,
+            window_signals,
             check_signal: Arc::default(),
             subscribed_header: Mutex::default(),
             metrics: Mutex::default(),
@@ -187,7 +221,14 @@ impl Gateway {
         if self.state.record_proposable_batches(ids) {
             self.check_signal.notify_one();
         }
-        self.pusher.record_available_batches(ids);
+    }
+
+    /// Records that `batches` have become available, and who has ACKed each.
+    pub fn record_available_batches(&self, batches: &[(BatchId, MemberSet)]) {
+        if let Some(sync) = self.sync.as_ref().filter(|_| !batches.is_empty()) {
+            sync.record_ackers(batches);
+            self.pusher.record_available_batches(batches.iter().map(|(id, _)| *id));
+        }
     }
 
     /// Records that the validator would have dated a block of `instant` with `unix_ms`. Clients get

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pelham_execution::Store;
 use pelham_flow::config::{ANNOUNCEMENT_LEASE_US, ReadTiming};
-use pelham_sync::PayloadLocation;
+use pelham_sync::{PayloadLocation, SyncService};
 use pelham_types::{
     AccountId, BatchId, Bundle, HashedBatch, Instruction, Partition,
     client_protocol::{ServerMessage, split_payload_requests},
@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{Recipient, session::Requester};
+use crate::{BundleSink, Recipient, session::Requester};
 
 /// A member's subscriptions have at most this many buckets in total: four copies of each payload. A
 /// further one replaces the oldest.
@@ -33,6 +33,8 @@ const MAX_SUBSCRIBED_BUCKETS: u32 = 4 * Partition::BUCKET_COUNT;
 const MAX_PENDING_BYTES: usize = 1 << 20;
 /// One for the payloads that are missing, and one for those that another replica fails to deliver.
 const REQUESTS_PER_ANNOUNCEMENT: usize = 2;
+/// The time between two checks whether an available batch has been fetched.
+const BATCH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const ANNOUNCEMENT_LEASE: Duration = Duration::from_micros(ANNOUNCEMENT_LEASE_US);
 
 #[derive(Default)]
@@ -153,10 +155,10 @@ impl PayloadPusher {
         self.seal_signal.notify_one();
     }
 
-    pub fn record_available_batches(&self, ids: &[BatchId]) {
+    pub fn record_available_batches(&self, ids: impl Iterator<Item = BatchId>) {
         let (mut available, now) = (self.available.lock(), Instant::now());
-        if !ids.is_empty() && available.leased_until > Some(now) {
-            available.ids.extend(ids.iter().map(|&id| (id, now + ANNOUNCEMENT_LEASE)));
+        if available.leased_until > Some(now) {
+            available.ids.extend(ids.map(|id| (id, now + ANNOUNCEMENT_LEASE)));
             self.availability_signal.notify_one();
         }
     }
@@ -173,7 +175,13 @@ impl PayloadPusher {
     }
 
     /// Announces to all subscribers at once, so that their requests share one request batch.
-    pub async fn run_announcements(self: Arc<Self>, store: Arc<Store>, timing: ReadTiming) {
+    pub async fn run_announcements(
+        self: Arc<Self>,
+        store: Arc<Store>,
+        sync: Arc<SyncService>,
+        sink: Arc<dyn BundleSink>,
+        timing: ReadTiming,
+    ) {
         loop {
             while self.available.lock().ids.is_empty() {
                 self.availability_signal.notified().await;
@@ -191,12 +199,19 @@ impl PayloadPusher {
                     None => {}
                 }
             }
-            self.announce_batches(&batches);
-            sleep(Duration::from_micros(timing.announcement_interval_us)).await;
+            if self.announce_batches(&batches) {
+                sync.expect_announced_reads();
+                // A certificate takes three more steps, however long CPU time makes the tick.
+                let interval_us = timing.announcement_interval_us.max(1000 * sink.get_tick_ms());
+                sleep(Duration::from_micros(interval_us)).await;
+            } else {
+                sleep(BATCH_POLL_INTERVAL).await;
+            }
         }
     }
 
-    fn announce_batches(&self, batches: &[Arc<HashedBatch>]) {
+    /// Returns whether any subscriber has payloads in `batches`.
+    fn announce_batches(&self, batches: &[Arc<HashedBatch>]) -> bool {
         let now = Some(Instant::now());
         let has_lease = |x: &Creditor| x.subscribers.iter().any(|x| x.leased_until > now);
         let mut locations: HashMap<_, _> = (self.creditors.lock().iter())
@@ -221,6 +236,7 @@ impl PayloadPusher {
                 }
             }
         }
+        locations.values().any(|locations| !locations.is_empty())
     }
 }
 
@@ -264,6 +280,9 @@ impl Subscriber {
     fn send_optional_message(&self, message: &ServerMessage) {
         if self.requester.session.quota.has_spare_outgoing_bytes() {
             self.requester.send_message(message);
+        } else {
+            let member = self.requester.get_member();
+            tracing::debug!(%member, "dropped a push or an announcement for lack of outgoing bytes");
         }
     }
 }

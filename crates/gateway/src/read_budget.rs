@@ -4,8 +4,7 @@
 //! that repeated reads and scans of the history cannot delay them. That of payloads is separate,
 //! because any member can exhaust its share of entries with whole blocks. The validator's own
 //! member has one budget for all its reads. A member that exceeds its share is refused.
-//!
-//! The reader of each partition needs all of the member's entries, but only its own payloads.
+//! Observers' downloads have a budget of their own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,11 +12,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use pelham_flow::config::{LIVE_READ_BUDGET, OTHER_READ_BUDGET, OWN_READ_BUDGET, REQUEST_COST_NS};
+use pelham_flow::config::{
+    DOWNLOAD_BUDGET, LIVE_READ_BUDGET, OTHER_READ_BUDGET, OWN_READ_BUDGET, REQUEST_COST_NS,
+};
 use pelham_sync::{LIVE_HEIGHT_COUNT, Permit, Throttle};
 use pelham_types::{
     AccountId, FaultBounds, Height, Partition, ValidatorIndex,
-    client_protocol::{ClientRequest, Cursor, MAX_PAGE_PAYLOADS, Refusal},
+    client_protocol::{ClientRequest, Cursor, MAX_PAGE_PAYLOADS, OBSERVER, Refusal},
 };
 
 const RETRY_AFTER_MS: u32 = 200;
@@ -33,9 +34,10 @@ enum ReadClass {
     LiveEntries,
     LivePayloads,
     Other,
+    Download,
 }
 
-/// A member, and the partition to which one of its connections has subscribed.
+/// A member, and the partition of its request, or else that to which its connection has subscribed.
 type ReaderId = (AccountId, Partition);
 
 #[derive(Default)]
@@ -54,19 +56,27 @@ struct StreamProgress {
 pub(crate) struct ReadBudgets {
     /// A validator that joined later has no account of the same index.
     own_member: Option<AccountId>,
+    is_observer: bool,
     holder_count: u64,
     /// By [`ReadClass`].
-    throttles: [Arc<Throttle>; 4],
+    throttles: [Arc<Throttle>; 5],
     live_reads: Mutex<BTreeMap<AccountId, LiveReads>>,
 }
 
 impl ReadBudgets {
     pub fn new(bounds: FaultBounds, own_index: ValidatorIndex) -> Self {
-        let budgets = [OWN_READ_BUDGET, LIVE_READ_BUDGET, LIVE_READ_BUDGET, OTHER_READ_BUDGET];
+        let budgets = [
+            OWN_READ_BUDGET,
+            LIVE_READ_BUDGET,
+            LIVE_READ_BUDGET,
+            OTHER_READ_BUDGET,
+            DOWNLOAD_BUDGET,
+        ];
         Self {
             own_member: bounds
                 .has_member(own_index)
                 .then_some(AccountId::from_genesis_validator(own_index)),
+            is_observer: own_index == OBSERVER,
             holder_count: bounds.get_data_chunk_count() as u64,
             throttles: budgets.map(|budget| Throttle::new(bounds, budget)),
             live_reads: Mutex::default(),
@@ -107,7 +117,8 @@ impl ReadBudgets {
         let StreamProgress { page_end, header_height } =
             streams.entry(partition.get_first_bucket()).or_default();
         match request {
-            _ if Some(member) == self.own_member => ReadClass::Own,
+            ClientRequest::Ledger(_) => ReadClass::Download,
+            _ if self.is_observer || Some(member) == self.own_member => ReadClass::Own,
             ClientRequest::AccountEntries { from, .. }
                 if from >= page_end && live_heights.contains(&from.height) =>
             {
@@ -152,7 +163,8 @@ mod tests {
 
     fn request_entries(height: Height) -> ClientRequest {
         let from = Cursor { height, position: 0 };
-        ClientRequest::AccountEntries { from, min_height: 0 }
+        let (partition, include_outgoing) = (Partition::ALL, true);
+        ClientRequest::AccountEntries { from, min_height: 0, partition, include_outgoing }
     }
 
     #[test]
@@ -215,7 +227,7 @@ mod tests {
     }
 
     #[test]
-    fn each_partition_reads_all_entries_and_its_own_payloads_live() {
+    fn each_partition_reads_its_entries_and_payloads_live() {
         let budgets = ReadBudgets::new(FaultBounds::new(6, 1, 1).unwrap(), ValidatorIndex(0));
         let classify_reads = |index| {
             let reader = (AccountId(1), Partition::new(index, 2).unwrap());

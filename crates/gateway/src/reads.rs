@@ -11,11 +11,13 @@ use std::{
 
 use pelham_sync::{PayloadLocation, Permit};
 use pelham_types::{
-    AccountId, Height,
+    AccountId, EntrySelection, Height,
     client_protocol::{
-        BlockEntries, ClientRequest, Cursor, HEIGHT_WAIT, MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES,
-        MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS, MAX_PRESENCE_IDS, Refusal, ServerMessage,
+        BlockEntries, ClientRequest, Cursor, HEIGHT_WAIT, MAX_PADDING_BYTES, MAX_PAGE_BLOCKS,
+        MAX_PAGE_ENTRIES, MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS, MAX_PRESENCE_IDS, Refusal,
+        ServerMessage,
     },
+    peer_protocol::PeerRequest,
 };
 use tokio::time::{timeout, timeout_at};
 
@@ -81,7 +83,10 @@ impl Gateway {
             _ => None,
         };
         let (is_announced, height) = (announced.is_some(), self.store.get_certified_height());
-        let reader = (quota_id, self.pusher.get_partition(requester));
+        let reader = match request {
+            ClientRequest::AccountEntries { partition, .. } => (quota_id, partition),
+            _ => (quota_id, self.pusher.get_partition(requester)),
+        };
         let mut permit =
             self.read_budgets.admit_read(reader, &request, is_announced, height).await?;
         self.state.check_ready()?;
@@ -114,7 +119,8 @@ impl Gateway {
                 return job.await;
             }
         };
-        let payloads = self.sync.read_payloads(&locations).await;
+        let sync = self.sync.as_ref().ok_or(Refusal::PayloadUnavailable)?;
+        let payloads = sync.read_payloads(&locations).await;
         payloads.map(ServerMessage::Payloads).map_err(|_| Refusal::PayloadUnavailable)
     }
 
@@ -153,9 +159,11 @@ impl Gateway {
                 let certified = self.state.require_certified(self.store.get_account(account))?;
                 ServerMessage::Account(Box::new(certified))
             }
-            ClientRequest::Configuration { .. } => {
+            ClientRequest::Configuration { ref known_parts, .. } => {
                 let certified = self.store.get_certified_configuration();
-                ServerMessage::Configuration(Box::new(self.state.require_certified(certified)?))
+                ServerMessage::Configuration(
+                    self.state.require_certified(certified)?.build_delta(known_parts).into(),
+                )
             }
             ClientRequest::Header { height, .. } => {
                 let proof = self.store.get_header_proof(height.unwrap_or(certified_height));
@@ -166,11 +174,17 @@ impl Gateway {
                 let last_height = certified_height.min(from.height + block_count - 1);
                 ServerMessage::Entries(self.read_page(from, last_height)?)
             }
-            ClientRequest::AccountEntries { from, .. } => self.read_account_page(member, from)?,
+            ClientRequest::AccountEntries { from, partition, include_outgoing, .. } => {
+                let selection = EntrySelection { account: member, partition, include_outgoing };
+                self.read_account_page(selection, from)?
+            }
             ClientRequest::SignedHeader => {
                 // Other validators may have certified the handover, which an older header would hide.
                 let min_height = self.store.get_boundary_height();
                 self.execute_read(member, ClientRequest::Header { height: None, min_height })?
+            }
+            ClientRequest::Padding { size_bytes } => {
+                ServerMessage::Padding(vec![0; size_bytes.min(MAX_PADDING_BYTES) as usize].into())
             }
             ClientRequest::Clock => {
                 let time_ms = match *self.validator_time.lock() {
@@ -179,17 +193,25 @@ impl Gateway {
                 };
                 ServerMessage::Clock { time_ms }
             }
+            ClientRequest::Ledger(request) if is_open_to_members(&request) => {
+                ServerMessage::Ledger(self.store.handle_peer_request(&request).into())
+            }
             _ => return Err(Refusal::Invalid("the request is not a read".into())),
         })
     }
 
-    /// Returns `member`'s entries from `from` on, or else whole blocks. Blocks.
-    fn read_account_page(&self, member: AccountId, from: Cursor) -> Result<ServerMessage, Refusal> {
+    /// Returns the entries of `selection` from `from` on, or else whole blocks. Blocks.
+    fn read_account_page(
+        &self,
+        selection: EntrySelection,
+        from: Cursor,
+    ) -> Result<ServerMessage, Refusal> {
         if from.position > 0 {
             return Ok(ServerMessage::Entries(self.read_page(from, from.height)?));
         }
         let deadline = Instant::now() + MAX_ACCOUNT_PAGE_TIME;
-        let page = self.store.read_account_page(member, from.height, || Instant::now() > deadline);
+        let page =
+            self.store.read_account_page(selection, from.height, || Instant::now() > deadline);
         let last_height =
             self.store.get_certified_height().min(from.height + MAX_PAGE_BLOCKS as Height - 1);
         Ok(match page.map_err(report_store_error)? {
@@ -265,6 +287,18 @@ impl Gateway {
     }
 }
 
+/// Returns whether the answer to `request` holds only certified data, and no part of a payload.
+fn is_open_to_members(request: &PeerRequest) -> bool {
+    matches!(
+        request,
+        PeerRequest::SnapshotHead
+            | PeerRequest::SnapshotParts(_)
+            | PeerRequest::IdLinks(_)
+            | PeerRequest::Headers(_)
+            | PeerRequest::Bodies { .. }
+    )
+}
+
 fn count_payload_bytes(locations: &[PayloadLocation]) -> usize {
     locations.iter().map(|location| location.instruction.payload_length as usize).sum()
 }
@@ -275,14 +309,20 @@ fn get_required_height(request: &ClientRequest) -> Height {
         ClientRequest::Lookup { min_height, .. }
         | ClientRequest::Presence { min_height, .. }
         | ClientRequest::Account { min_height, .. }
-        | ClientRequest::Configuration { min_height } => *min_height,
+        | ClientRequest::Configuration { min_height, .. } => *min_height,
         ClientRequest::Balances { height, min_height }
         | ClientRequest::Header { height, min_height } => height.unwrap_or(1).max(*min_height),
         ClientRequest::Entries { from, min_height, .. }
-        | ClientRequest::AccountEntries { from, min_height } => from.height.max(*min_height),
+        | ClientRequest::AccountEntries { from, min_height, .. } => from.height.max(*min_height),
         ClientRequest::Payloads { cursors } => {
             cursors.iter().map(|cursor| cursor.height).max().unwrap_or(0)
         }
+        ClientRequest::Ledger(request) => match &**request {
+            PeerRequest::Headers(heights) | PeerRequest::Bodies { heights, .. } => {
+                heights.end.saturating_sub(1)
+            }
+            _ => 0,
+        },
         _ => 0,
     }
 }

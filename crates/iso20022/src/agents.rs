@@ -9,14 +9,14 @@ use pelham_types::{
     AccountId, Configuration, DirectoryEntry,
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
-use roxmltree::Node;
 
 use crate::{
     Reason, Rejection,
-    document::{find_element, find_text, has_text, iter_children},
+    document::{find_text, has_text},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
+    tree::Node,
 };
 
 /// The national clearing systems and the lengths of their member ids. Each code starts with its
@@ -56,9 +56,10 @@ const UNASSIGNED_COUNTRY: &str = "ZZ";
 /// The members, and the indirect participants of one business date.
 #[derive(Clone, Copy)]
 pub struct Routing<'a> {
-    pub(crate) configuration: &'a Configuration,
+    /// The network's configuration.
+    pub configuration: &'a Configuration,
     /// Without it, only members count.
-    business_date: Option<u32>,
+    pub(crate) business_date: Option<u32>,
 }
 
 impl<'a> Routing<'a> {
@@ -67,6 +68,10 @@ impl<'a> Routing<'a> {
         let has_directory = !configuration.directory.is_empty();
         let business_date = has_directory.then(|| configuration.get_business_date(now_ms));
         Self { configuration, business_date }
+    }
+
+    pub(crate) fn find_entry(self, identifier: &str) -> Option<&'a DirectoryEntry> {
+        self.configuration.directory.find_entry(identifier, self.business_date?)
     }
 }
 
@@ -146,9 +151,9 @@ impl Agents {
             "pain.014" => ("GrpHdr", "CdtrAgt"),
             _ => ("TxInfAndSts", "InstdAgt"),
         };
-        let parents = iter_children(envelope.body, parent_name);
+        let parents = envelope.body.iter_children(parent_name);
         agents.receivers.splice(..0, parents.filter_map(|parent| Institution::parse(parent, role)));
-        let assignments = iter_children(envelope.body, "Assgnmt");
+        let assignments = envelope.body.iter_children("Assgnmt");
         assignments.fold(agents, |agents, x| agents.add_direct_agents(x, MessageType::Resolution))
     }
 
@@ -168,7 +173,7 @@ impl Agents {
     /// original's debtor bank if that names no creditor bank.
     pub fn parse_return(element: Node, group: &Self) -> Result<Self, Rejection> {
         let agents = group.clone().add_direct_agents(element, MessageType::Return);
-        let chain = find_element(element, "RtrChain");
+        let chain = element.find_element("RtrChain");
         let [debtor, _] = Institution::parse_end_agents(chain);
         let mut creditors = Institution::parse_all(chain, ["CdtrAgt", "Cdtr"]);
         if creditors.is_empty() {
@@ -262,6 +267,14 @@ impl Agents {
         )
     }
 
+    /// Returns whether a sender or the debtor's bank is a member other than `debtor`, or is ambiguous.
+    pub fn names_other_debtor(&self, routing: Routing, debtor: AccountId) -> bool {
+        self.senders.iter().chain(&self.debtor).any(|agent| {
+            let member = agent.find_member(routing, debtor, agent.clearing_system.as_deref());
+            member != Ok(None) && member != Ok(Some(debtor))
+        })
+    }
+
     /// Returns the directory's entry of the debtor's bank, if `signer` settles for it.
     pub fn find_indirect_debtor<'a>(
         &self,
@@ -311,8 +324,8 @@ fn has_role(agents: &[Institution], role: &str) -> bool {
 impl Institution {
     /// An empty element counts as absent, and so does a `Dbtr` or `Cdtr` that is no institution.
     fn parse(parent: Node, role: &'static str) -> Option<Self> {
-        let party = find_element(parent, role)?;
-        Self::parse_agent(find_element(party, "Agt").unwrap_or(party), role)
+        let party = parent.find_element(role)?;
+        Self::parse_agent(party.find_element("Agt").unwrap_or(party), role)
     }
 
     /// Returns the banks among the children of `parent` that have one of `roles`, in that order.
@@ -328,15 +341,16 @@ impl Institution {
 
     /// Returns the debtor's and the creditor's bank of the payment that `transaction` refers to.
     pub fn parse_original_agents(transaction: Node) -> [Option<Self>; 2] {
-        Self::parse_end_agents(find_element(transaction, "OrgnlTxRef"))
+        Self::parse_end_agents(transaction.find_element("OrgnlTxRef"))
     }
 
     /// Returns the application header's `Fr` or `To`, if it has a BIC or a clearing id. Swift's
     /// older header has `From` instead of `Fr`, and a `Type` and an `Id` in each.
     fn parse_header_party(header: Node, role: &'static str) -> Option<Self> {
-        let party = find_element(header, role)
-            .or_else(|| find_element(header, "From").filter(|_| role == "Fr"))?;
-        let institution = match find_element(party, "FIId") {
+        let party = header
+            .find_element(role)
+            .or_else(|| header.find_element("From").filter(|_| role == "Fr"))?;
+        let institution = match party.find_element("FIId") {
             Some(agent) => Self::parse_agent(agent, role)?,
             None => {
                 let bic = match find_text(party, "Type").as_deref() {
@@ -351,7 +365,7 @@ impl Institution {
 
     fn parse_agent(agent: Node, role: &'static str) -> Option<Self> {
         has_text(agent).then_some(())?;
-        let identification = find_element(agent, "FinInstnId");
+        let identification = agent.find_element("FinInstnId");
         if identification.is_none() && ["Dbtr", "Cdtr"].contains(&role) {
             return None;
         }
@@ -383,13 +397,13 @@ impl Institution {
     /// A clearing id is unique only within its system, so the directory has it as `SYSTEM/ID` if the
     /// message names a system other than the network.
     fn find_in_directory<'a>(&self, routing: Routing<'a>) -> Option<&'a DirectoryEntry> {
-        let (configuration, date) = (routing.configuration, routing.business_date?);
-        let system = self.clearing_system.as_ref().filter(|x| **x != configuration.network_name);
+        let network_name = &routing.configuration.network_name;
+        let system = self.clearing_system.as_ref().filter(|x| *x != network_name);
         let identifier = match (&self.bic, system, &self.clearing_id) {
             (None, Some(system), Some(id)) => &format!("{system}/{id}"),
             (bic, _, id) => bic.as_ref().or(id.as_ref())?,
         };
-        configuration.directory.find_entry(identifier, date)
+        routing.find_entry(identifier)
     }
 
     /// A BIC is unique worldwide and a clearing id only within its system, so the BIC decides.
@@ -430,6 +444,10 @@ impl Institution {
         };
         let country = find_country(configuration, member);
         let is_signer_system = signer_system.map(|known| known == system);
+        // Nothing certified states the system of a member without a BIC. The directory can.
+        if member != signer && configuration.get_account(member).is_some_and(|x| x.bic.is_none()) {
+            return *system == configuration.network_name;
+        }
         if let Some((_, lengths)) = NATIONAL_SYSTEMS.iter().find(|(code, _)| code == system) {
             let is_domestic = country.map(|country| system.starts_with(&country));
             return lengths.contains(&id.len()) && is_domestic.or(is_signer_system).unwrap_or(true);

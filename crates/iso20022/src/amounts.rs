@@ -1,11 +1,10 @@
 //! Checks that the other amounts of a message agree with the settlement amounts.
 
-use roxmltree::Node;
-
 use crate::{
     Reason, Rejection,
-    document::{find_element, find_text, get_currency, get_text, iter_children},
+    document::{find_text, get_text},
     message_type::AmountNames,
+    tree::Node,
 };
 
 /// The schemas allow 18 digits in all, of which up to 17 are decimal digits.
@@ -21,9 +20,9 @@ pub(crate) fn check_totals(
     transactions: &[Node],
     AmountNames { settled, total, .. }: AmountNames,
 ) -> Result<(), Rejection> {
-    let iter_amounts = || transactions.iter().map(|item| find_element(*item, settled));
+    let iter_amounts = || transactions.iter().map(|item| item.find_element(settled));
     for name in ["CtrlSum", total] {
-        let Some(total) = find_element(group_header, name) else { continue };
+        let Some(total) = group_header.find_element(name) else { continue };
         let Some(text) = get_text(total) else { continue };
         let problem =
             if sum_amounts(iter_amounts()).is_none_or(|sum| parse_value(total) != Some(sum)) {
@@ -47,7 +46,7 @@ pub(crate) fn check_instructed_amount(
     names: AmountNames,
 ) -> Result<(), Rejection> {
     let find_amount =
-        |name| find_element(transaction, name).filter(|item| get_text(*item).is_some());
+        |name| transaction.find_element(name).filter(|item| get_text(*item).is_some());
     let (Some(settled), Some(instructed)) =
         (find_amount(names.settled), find_amount(names.instructed))
     else {
@@ -55,8 +54,9 @@ pub(crate) fn check_instructed_amount(
     };
     let rate = find_text(transaction, "XchgRate")
         .or_else(|| find_text(transaction, "AgrdRate/PreAgrdXchgRate"));
-    let charges: Vec<_> = iter_children(transaction, "ChrgsInf")
-        .filter_map(|charge| find_element(charge, "Amt").or(find_element(charge, "ChrgsAmt")))
+    let charges: Vec<_> = transaction
+        .iter_children("ChrgsInf")
+        .filter_map(|charge| charge.find_element("Amt").or(charge.find_element("ChrgsAmt")))
         .chain(find_amount("CompstnAmt"))
         .filter(|charge| parse_value(*charge) != Some(0))
         .collect();
@@ -104,7 +104,7 @@ fn is_converted(settled: Node, instructed: Node, rate: &str, charges: &[Node]) -
     let get_value = |amount: Node| to_float(parse_value(amount));
     let rate = to_float(parse_decimal(rate));
     let is_unit_quoted = |amount: Node| {
-        let code = get_currency(amount).unwrap_or_default();
+        let code = amount.get_currency().unwrap_or_default();
         UNIT_QUOTED_CURRENCIES.iter().any(|listed| listed.eq_ignore_ascii_case(code))
     };
     let (comparable, foreign): (Vec<_>, Vec<_>) = (charges.iter().copied()).partition(|charge| {
@@ -123,7 +123,7 @@ fn is_converted(settled: Node, instructed: Node, rate: &str, charges: &[Node]) -
 }
 
 fn has_same_currency(left: Node, right: Node) -> bool {
-    get_currency(left).zip(get_currency(right)).is_some_and(|(a, b)| a.eq_ignore_ascii_case(b))
+    left.get_currency().zip(right.get_currency()).is_some_and(|(a, b)| a.eq_ignore_ascii_case(b))
 }
 
 /// Returns `None` if an amount is absent or malformed, or the sum overflows.

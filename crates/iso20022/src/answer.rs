@@ -1,17 +1,17 @@
 //! A pacs.002 in which a creditor accepts or rejects reserved payments.
 
 use pelham_types::{AccountId, ReasonCode};
-use roxmltree::Node;
 
 use crate::{
     OriginalPayment, Rejection,
     agents::{Agents, Institution, Routing},
-    document::{find_text, iter_children},
+    document::find_text,
     envelope::Envelope,
     message::check_transaction_count,
     message_type::MessageType,
     reason::reject_malformed,
     structure::check_structure,
+    tree::Node,
 };
 
 const ACCEPTANCE_CODES: [&str; 3] = ["ACCP", "ACTC", "ACWP"];
@@ -38,7 +38,7 @@ impl Answer {
         envelope.check_content().and_then(|()| check_structure(envelope))?;
         let elements = envelope.list_transactions();
         check_transaction_count(envelope.group_header, elements.len())?;
-        let groups = Vec::from_iter(iter_children(envelope.body, "OrgnlGrpInfAndSts"));
+        let groups = Vec::from_iter(envelope.body.iter_children("OrgnlGrpInfAndSts"));
         let group = groups.first().copied().filter(|_| groups.len() == 1);
         let group_status = group.and_then(|group| find_text(group, "GrpSts"));
         let find_status = |element: &Node| find_text(*element, "TxSts").or(group_status.clone());
@@ -110,7 +110,7 @@ fn check_group_status(group_status: Option<&str>, status: &str) -> Result<(), Re
 fn parse_reason<'a, 'input: 'a>(
     parents: impl Iterator<Item = Node<'a, 'input>>,
 ) -> Result<ReasonCode, Rejection> {
-    let mut reasons = parents.flat_map(|parent| iter_children(parent, "StsRsnInf"));
+    let mut reasons = parents.flat_map(|parent| parent.iter_children("StsRsnInf"));
     let text = reasons.find_map(|reason| find_text(reason, "Rsn/Cd"));
     let text = text.as_deref().unwrap_or(UNSPECIFIED_REASON);
     text.parse().map_err(|_| reject_malformed(format!("Rsn/Cd {text:?} is no code such as AC04")))

@@ -2,16 +2,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_types::{AccountId, Entry, Kind, OPERATOR, TransferId, input::parse_transfer_id};
-use roxmltree::Node;
 use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::{
     References,
-    document::{decode_text, find_element, find_text, get_text, parse_document},
+    document::{decode_text, find_text, get_text},
     envelope::Envelope,
     message_type::MessageType,
     original::find_identifier,
+    tree::{Document, Node},
 };
 
 const REASON_PATHS: [&str; 3] = ["RtrRsnInf/Rsn", "CxlRsnInf/Rsn", "CxlStsRsnInf/Rsn"];
@@ -55,21 +55,31 @@ impl BankReferences {
     /// Reads the references of `entry`. The debtor chose `reference` and `payload`, so a reference
     /// that does not map to the entry's id is dropped, and a payload that is no message adds nothing.
     pub fn parse(entry: &Entry, reference: Option<&str>, payload: &[u8]) -> Self {
-        // The payload of funding is its reference.
+        let stated = Self::parse_message(entry.instruction.id, payload).unwrap_or_default();
+        stated.add_ledger_references(entry, reference, payload)
+    }
+
+    /// Adds `reference` and `original_id`, which follow from `entry`.
+    pub(crate) fn add_ledger_references(
+        self,
+        entry: &Entry,
+        reference: Option<&str>,
+        payload: &[u8],
+    ) -> Self {
+        // The payload of funding or of a request for it is its reference.
         let funding_reference =
-            || str::from_utf8(payload).ok().filter(|_| entry.debtor == OPERATOR);
+            || str::from_utf8(payload).ok().filter(|_| entry.has_party(OPERATOR));
         let reference = (reference.or_else(funding_reference))
             .filter(|text| parse_transfer_id(text) == Ok(entry.instruction.id));
-        let parsed = Self::parse_message(entry.instruction.id, payload).unwrap_or_default();
         let original_id = match entry.instruction.kind {
             Kind::Return { original_id } => Some(original_id),
-            Kind::Legacy if parsed.is_return() => reference
+            Kind::Legacy if self.is_return() => reference
                 .and_then(|text| parse_return_reference(text, entry.instruction.creditor))
                 .map(|(id, _)| id),
             _ => None,
         };
         let original_id = original_id.map(|id| id.to_string());
-        Self { reference: reference.map(str::to_owned), original_id, ..parsed }
+        Self { reference: reference.map(str::to_owned), original_id, ..self }
     }
 
     /// Returns whether the payload is a pacs.004.
@@ -105,25 +115,21 @@ impl BankReferences {
 
     fn parse_message(id: TransferId, payload: &[u8]) -> Option<Self> {
         let text = decode_text(payload).ok()?;
-        let document = parse_document(&text).ok()?;
+        let document = Document::parse(&text).ok()?;
         let envelope = Envelope::locate_parts(&document).ok()?;
-        let parse_references = |element: Node| match envelope.message_type.is_credit_transfer() {
-            true => References::parse(element),
-            false => References::parse_original(element),
-        };
-        let element = match &envelope.list_transactions()[..] {
-            [only] => Some(*only),
-            // Release 0.1.0 sent the whole message with each of its transactions.
-            elements => (elements.iter().copied())
-                .find(|element| parse_references(*element).derive_unchecked_id() == Some(id)),
-        };
+        let element = select_transaction(&envelope, &envelope.list_transactions(), id);
+        Some(Self::from_transaction(&envelope, element))
+    }
+
+    /// Reads the references of the message, and those of its transaction `element`.
+    pub(crate) fn from_transaction(envelope: &Envelope, element: Option<Node>) -> Self {
         let find_own = |path| find_text(element?, path);
-        let own_reasons = REASON_PATHS.into_iter().filter_map(|path| find_element(element?, path));
-        let reason = (own_reasons.chain(find_element(envelope.body, "OrgnlGrpInf/RtrRsnInf/Rsn")))
+        let own_reasons = REASON_PATHS.into_iter().filter_map(|path| element?.find_element(path));
+        let reason = (own_reasons.chain(envelope.body.find_element("OrgnlGrpInf/RtrRsnInf/Rsn")))
             .find(|item| get_text(*item).is_some());
         let References { instruction_id, end_to_end_id, transaction_id, uetr } =
-            element.map(parse_references).unwrap_or_default();
-        Some(Self {
+            element.map(|x| parse_references(envelope, x)).unwrap_or_default();
+        Self {
             message_id: envelope.find_message_id(),
             instruction_id,
             end_to_end_id,
@@ -131,14 +137,34 @@ impl BankReferences {
             uetr,
             return_id: element.and_then(|element| find_identifier(element, "RtrId")),
             reason: reason.and_then(get_text),
-            has_proprietary_reason: reason
-                .is_some_and(|item| find_element(item, "Prtry").is_some()),
+            has_proprietary_reason: reason.is_some_and(|item| item.find_element("Prtry").is_some()),
             settlement_date: find_own("IntrBkSttlmDt")
                 .or_else(|| find_text(envelope.group_header, "IntrBkSttlmDt")),
             clearing_reference: find_own("PmtId/ClrSysRef"),
-            message_type: Some(envelope.name),
+            message_type: Some(envelope.name.clone()),
             ..Self::default()
-        })
+        }
+    }
+}
+
+/// Returns the one among the transactions `elements` that is the transfer `id`.
+pub(crate) fn select_transaction<'a, 'input>(
+    envelope: &Envelope,
+    elements: &[Node<'a, 'input>],
+    id: TransferId,
+) -> Option<Node<'a, 'input>> {
+    match elements {
+        [only] => Some(*only),
+        // Release 0.1.0 sent the whole message with each of its transactions.
+        _ => (elements.iter().copied())
+            .find(|element| parse_references(envelope, *element).derive_unchecked_id() == Some(id)),
+    }
+}
+
+fn parse_references(envelope: &Envelope, element: Node) -> References {
+    match envelope.message_type.is_credit_transfer() {
+        true => References::parse(element),
+        false => References::parse_original(element),
     }
 }
 

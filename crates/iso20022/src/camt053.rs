@@ -1,12 +1,16 @@
 //! The statement, camt.053.001.08, and its relatives camt.052 and camt.054. Each has one section for
 //! each currency.
 
-use std::io::{BufWriter, Error, Result, Write};
+use std::{
+    collections::HashSet,
+    io::{BufWriter, Error, Result, Write},
+};
 
+use borsh::BorshSerialize;
 use pelham_crypto::hash_value;
 use pelham_types::{
-    AccountId, Configuration, Currency, Digest, Entry, Height, OPERATOR, ReferenceHashes,
-    client_protocol::Cursor,
+    AccountId, Configuration, Currency, CurrencyCode, Digest, Entry, Height, OPERATOR,
+    ReferenceHashes, client_protocol::Cursor,
 };
 
 use crate::{
@@ -16,6 +20,8 @@ use crate::{
     writer::{XmlWriter, fits_schema},
 };
 
+/// Raise it with any change to the XML of an entry, so that one `MsgId` always has the same bytes.
+const ENTRY_LAYOUT_VERSION: u8 = 1;
 /// The largest `PgNb`.
 const MAX_PAGE_NUMBER: u32 = 99_999;
 
@@ -187,7 +193,8 @@ impl Write for HashWriter {
 }
 
 /// Writes the document. Its `MsgId` ends in a hash of everything else, which also depends on the
-/// reader's keys and release. `read_bookings` is called twice for each currency and returns the bookings
+/// reader's keys and release. `read_bookings` is called once, and again for each currency with an entry.
+/// It returns the bookings
 /// of all currencies in ledger order, so they need not fit in memory.
 pub fn write_statement<I: Iterator<Item = Result<Booking>>>(
     output: impl Write,
@@ -199,9 +206,19 @@ pub fn write_statement<I: Iterator<Item = Result<Booking>>>(
         return Err(Error::other("ISO 20022 allows 99,999 pages; use a higher limit"));
     }
     let mut hasher = BufWriter::new(HashWriter(Digest::ZERO));
-    write_document(&mut hasher, document_type, scope, "", &read_bookings)?;
+    // The entries' XML follows from these inputs, and is far longer.
+    write_document(&mut hasher, document_type, scope, "", |_| std::iter::empty())?;
+    (ENTRY_LAYOUT_VERSION, &scope.configuration.members, scope.member).serialize(&mut hasher)?;
+    let mut currencies = HashSet::new();
+    for booking in read_bookings() {
+        let booking = booking?;
+        currencies.insert(booking.entry.instruction.currency);
+        booking.serialize(&mut hasher)?;
+    }
     let hash = hasher.into_inner()?.0.to_string();
-    write_document(output, document_type, scope, &hash[..8], &read_bookings)
+    let read_currency =
+        |code| currencies.contains(&code).then(&read_bookings).into_iter().flatten();
+    write_document(output, document_type, scope, &hash[..8], read_currency)
 }
 
 /// Writes the camt.054 that tells `member` of one settled entry.
@@ -232,7 +249,7 @@ fn write_document<I: Iterator<Item = Result<Booking>>>(
     document_type: DocumentType,
     scope: Scope,
     content_hash: &str,
-    read_bookings: impl Fn() -> I,
+    read_bookings: impl Fn(CurrencyCode) -> I,
 ) -> Result<()> {
     let Scope {
         configuration, member, opening, closing, period_ms: (start_ms, end_ms), page, ..
@@ -279,7 +296,7 @@ fn write_document<I: Iterator<Item = Result<Booking>>>(
             }
         }
         xml.write_nested("TxsSummry", |xml| write_totals(xml, currency, scope.totals[index]))?;
-        for booking in read_bookings() {
+        for booking in read_bookings(currency.code) {
             let booking = booking?;
             if booking.entry.instruction.currency == currency.code {
                 xml.write_nested("Ntry", |xml| write_entry(xml, owner, currency, &booking))?;

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod agents;
+mod ambiguity;
 mod amounts;
 mod answer;
 mod bank_references;
@@ -21,6 +22,8 @@ mod method;
 mod notice;
 mod original;
 pub mod pacs002;
+mod parties;
+mod payload_check;
 mod payment;
 mod reason;
 mod references;
@@ -30,6 +33,7 @@ mod split;
 mod status_request;
 mod structure;
 mod transaction;
+mod tree;
 mod writer;
 
 pub use agents::Routing;
@@ -42,6 +46,8 @@ pub use message::{Message, MessageError};
 pub use message_type::CREDIT_TRANSFER_TYPES;
 pub use notice::Notice;
 pub use original::OriginalPayment;
+pub use parties::Parties;
+pub use payload_check::{Contradiction, PayloadContext};
 pub use payment::{Payment, parse_positive_amount};
 pub use reason::{Reason, Rejection};
 pub use references::{
@@ -50,4 +56,6 @@ pub use references::{
 pub use request::Request;
 pub use status_request::{StatusQuery, StatusRequest};
 pub use transaction::{DEFAULT_ANSWER_TIMEOUT_MS, SchemeRequest, Transaction};
+#[cfg(feature = "fuzzing")]
+pub use tree::fuzzing::fuzz_xml_scanner;
 pub use writer::{format_date, format_ledger_reference, format_time, parse_date};

@@ -12,7 +12,7 @@ use pelham_types::{
 use crate::{
     Reason, References, Rejection,
     agents::Agents,
-    document::{find_element, find_text, get_currency, get_text},
+    document::{find_text, get_text},
     envelope::Envelope,
     format_ledger_reference, format_time,
     pacs002::{Status, StatusReport},
@@ -53,17 +53,28 @@ pub struct Funding {
     pub amount: i64,
 }
 
+impl Funding {
+    /// Returns the action that the operators approve.
+    pub fn to_action(self) -> pelham_types::Action {
+        let Self { member, currency, amount } = self;
+        pelham_types::Action::Fund { member, currency: currency.code, amount }
+    }
+}
+
 impl LiquidityTransfer {
     pub(crate) fn parse(envelope: Envelope) -> Result<Self, Rejection> {
         envelope.check_content().and_then(|()| check_structure(&envelope))?;
         crate::method::check_group_method(&envelope)?;
         let require_element = |path: &str| {
-            find_element(envelope.body, path)
+            envelope
+                .body
+                .find_element(path)
                 .ok_or_else(|| reject_malformed(format!("the message has no {path}")))
         };
         let element = require_element("LqdtyCdtTrf")?;
-        let amount = find_element(element, "TrfdAmt/AmtWthtCcy")
-            .filter(|_| find_element(element, "TrfdAmt/AmtWthCcy").is_none())
+        let amount = element
+            .find_element("TrfdAmt/AmtWthtCcy")
+            .filter(|_| element.find_element("TrfdAmt/AmtWthCcy").is_none())
             .map_or_else(|| require_element("LqdtyCdtTrf/TrfdAmt/AmtWthCcy"), Ok)?;
         let reference = find_text(element, "LqdtyTrfId/EndToEndId")
             .filter(|text| !is_placeholder(text) && parse_transfer_id(text).is_ok())
@@ -81,7 +92,7 @@ impl LiquidityTransfer {
             message_id: envelope.find_message_id(),
             reference,
             amount: get_text(amount).unwrap_or_default(),
-            currency: get_currency(amount).map(str::to_owned),
+            currency: amount.get_currency().map(str::to_owned),
             accounts: ["CdtrAcct/Id/Othr/Id", "DbtrAcct/Id/Othr/Id"].map(parse_account),
             period: Schedule::parse_group(&envelope)?.add_limits(element)?.into_period()?,
             agents: Agents::parse_group(&envelope),
@@ -141,6 +152,7 @@ pub(crate) fn write_receipt(
     created_at_ms: u64,
 ) -> io::Result<()> {
     let transaction = report.statuses.iter().flatten().next();
+    let proposal = transaction.and_then(|item| item.proposal.as_ref());
     let describe_rejection = |x: &Rejection| format!("{} {}", x.reason.get_code(), x.detail);
     let (code, description) = match (&report.statuses, transaction.map(|item| &item.status)) {
         (Err(rejection), _) | (_, Some(Status::Rejected(rejection))) => {
@@ -152,6 +164,9 @@ pub(crate) fn write_receipt(
         }
         (_, Some(Status::Open { .. })) => {
             ("ACSP", "the request awaits the operator's answer; nothing is booked yet".into())
+        }
+        _ if proposal.is_some() => {
+            ("PDNG", "several operators must approve; post the Proposal to /v1/approvals".into())
         }
         _ => ("PDNG", "the outcome is unknown; send the message again".into()),
     };
@@ -175,7 +190,9 @@ pub(crate) fn write_receipt(
                 xml.write_text("StsCd", code)?;
                 xml.write_limited("Desc", &description, MAX_DESCRIPTION_LENGTH)
             })
-        })
+        })?;
+        let proposal = proposal.map(serde_json::to_string).transpose()?;
+        proposal.map_or(Ok(()), |json| xml.write_text("SplmtryData/Envlp/Proposal", &json))
     })?;
     xml.finish_document()
 }

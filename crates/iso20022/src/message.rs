@@ -2,19 +2,18 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use roxmltree::Node;
-
 use crate::{
     OriginalPayment, Rejection, Transaction,
     agents::Agents,
+    ambiguity::check_payment_message,
     amounts::check_totals,
-    document::{decode_text, find_text, parse_document},
+    document::{decode_text, find_text},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
     split::Frame,
-    structure::check_structure,
     transaction::Group,
+    tree::{Document, Node},
 };
 
 /// The most transactions in one message.
@@ -77,7 +76,7 @@ impl<'a> Message<'a> {
     /// Parses the one pacs.008, pacs.009 or pacs.004 in an XML document.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, MessageError> {
         let text = decode_text(bytes)?;
-        let document = parse_document(&text)?;
+        let document = Document::parse(&text)?;
         Self::from_envelope(Envelope::locate_parts(&document)?, bytes, text.clone())
     }
 
@@ -97,8 +96,7 @@ impl<'a> Message<'a> {
         }
         check_transaction_count(envelope.group_header, elements.len())?;
         let amount_names = message_type.get_amount_names();
-        let rejection = (envelope.check_content())
-            .and_then(|()| check_structure(&envelope))
+        let rejection = check_payment_message(&envelope, &elements)
             .and_then(|()| check_totals(envelope.group_header, &elements, amount_names))
             .err();
         let (group, mut originals) = (Arc::new(Group::parse(&envelope)), originals.into_iter());

@@ -1,13 +1,12 @@
 //! Distinguishes an instruction to settle on this ledger from an advice, a copy, or a payment that
 //! settles elsewhere.
 
-use roxmltree::Node;
-
 use crate::{
     Reason, Rejection,
-    document::{find_element, find_text, get_text, iter_children},
+    document::{find_text, get_text},
     envelope::Envelope,
     reason::reject_malformed,
+    tree::Node,
 };
 
 const REIMBURSEMENT_AGENTS: [&str; 3] = ["InstgRmbrsmntAgt", "InstdRmbrsmntAgt", "ThrdRmbrsmntAgt"];
@@ -23,7 +22,7 @@ pub(crate) fn check_group_method(envelope: &Envelope) -> Result<(), Rejection> {
     if find_in_header("BizSvc").is_some_and(|name| name.split('.').any(|part| part == "adv")) {
         return reject_method("BizSvc marks the message as an advice");
     }
-    let find_setting = |name| find_text(find_element(envelope.group_header, "SttlmInf")?, name);
+    let find_setting = |name| find_text(envelope.group_header.find_element("SttlmInf")?, name);
     match find_setting("SttlmMtd").as_deref() {
         None | Some("CLRG" | "INDA" | "INGA") => {}
         Some("COVE") => return reject_method("with SttlmMtd COVE, the cover pacs.009 pays"),
@@ -38,7 +37,7 @@ pub(crate) fn check_group_method(envelope: &Envelope) -> Result<(), Rejection> {
     {
         return Err(reject_malformed("GrpRtr is not false; list each returned payment in a TxInf"));
     }
-    let mut authorizations = iter_children(envelope.group_header, "Authstn").filter_map(get_text);
+    let mut authorizations = envelope.group_header.iter_children("Authstn").filter_map(get_text);
     if let Some(code) = authorizations.find(|code| code != "AUTH") {
         return reject_method(&format!(
             "Authstn is {code}, and only AUTH needs no further approval"

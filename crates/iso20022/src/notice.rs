@@ -6,11 +6,12 @@ use pelham_types::{AccountId, MAX_PAYLOAD_BYTES, input::is_placeholder};
 use crate::{
     MessageError, OriginalPayment, Reason, Rejection,
     agents::{Agents, Routing},
-    document::{find_element, find_text, get_name, hash_content},
+    document::{find_text, hash_content},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
     structure::check_structure,
+    tree::Node,
 };
 
 /// The parts of a camt.029 that are about a payment which cannot be matched with the ledger.
@@ -110,7 +111,7 @@ impl Notice {
 }
 
 fn check_length(envelope: &Envelope) -> Result<(), Rejection> {
-    let length = envelope.body.document().input_text().len();
+    let length = envelope.body.get_document().get_input_text().len();
     (length <= MAX_PAYLOAD_BYTES).then_some(()).ok_or_else(|| {
         reject_malformed(format!("the notice has {length} bytes; the limit is 65536"))
     })
@@ -118,7 +119,7 @@ fn check_length(envelope: &Envelope) -> Result<(), Rejection> {
 
 fn parse_payments(
     envelope: &Envelope,
-    elements: &[roxmltree::Node],
+    elements: &[Node],
 ) -> Result<Vec<OriginalPayment>, Rejection> {
     if elements.is_empty() {
         return Err(
@@ -133,14 +134,16 @@ fn parse_payments(
 fn check_subjects(envelope: &Envelope) -> Result<(), Rejection> {
     let (group_name, transaction_name) =
         envelope.message_type.get_transaction_path().split_once('/').unwrap_or_default();
-    let is_unmatched = |name: &&str, node: roxmltree::Node| {
+    let is_unmatched = |name: &&str, node: Node| {
         UNMATCHED_PARTS.contains(name)
-            || (*name == group_name && find_element(node, transaction_name).is_none())
+            || (*name == group_name && node.find_element(transaction_name).is_none())
     };
-    let parts =
-        envelope.body.children().flat_map(|child| std::iter::once(child).chain(child.children()));
+    let parts = envelope
+        .body
+        .iter_child_nodes()
+        .flat_map(|child| std::iter::once(child).chain(child.iter_child_nodes()));
     let mut names =
-        parts.filter_map(|node| Some(get_name(node)).filter(|name| is_unmatched(name, node)));
+        parts.filter_map(|node| Some(node.get_name()).filter(|name| is_unmatched(name, node)));
     names.next().map_or(Ok(()), |name| {
         Err(reject_malformed(format!("{name} names no payment by a {transaction_name}; remove it")))
     })

@@ -5,15 +5,15 @@ use pelham_types::{
     client_protocol::Cursor,
     input::{Notation, is_placeholder, parse_amount},
 };
-use roxmltree::Node;
 
 use crate::{
     IdElement, Reason, References, Rejection,
     camt053::Booking,
-    document::{find_element, find_text, get_currency, get_text, iter_children},
+    document::{find_text, get_text},
     format_ledger_reference, format_time,
     message_type::MessageType,
     reason::reject_malformed,
+    tree::Node,
 };
 
 /// The names of the elements beside the transactions that name the original message.
@@ -44,8 +44,8 @@ impl OriginalPayment {
             _ => "OrgnlClrSysRef",
         };
         let parse_amount_element = |path| {
-            let amount = find_element(element, path)?;
-            Some((get_currency(amount).unwrap_or_default().to_owned(), get_text(amount)?))
+            let amount = element.find_element(path)?;
+            Some((amount.get_currency().unwrap_or_default().to_owned(), get_text(amount)?))
         };
         let amounts = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
         let dates = ["OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt"];
@@ -55,7 +55,7 @@ impl OriginalPayment {
         {
             return Err(reject_malformed(format!("OrgnlUETR {text:?} is not a UUID")));
         }
-        let find_in_group = |name| find_identifier(find_element(element, "OrgnlGrpInf")?, name);
+        let find_in_group = |name| find_identifier(element.find_element("OrgnlGrpInf")?, name);
         Ok(Self {
             references,
             message_id: find_in_group("OrgnlMsgId"),
@@ -73,10 +73,10 @@ impl OriginalPayment {
         message_type: MessageType,
     ) -> Vec<Result<Self, Rejection>> {
         let mut originals = Vec::with_capacity(elements.len());
-        for siblings in elements.chunk_by(|left, right| left.parent() == right.parent()) {
-            let parent = siblings[0].parent().expect("a transaction is inside the body");
+        for siblings in elements.chunk_by(|left, right| left.get_parent() == right.get_parent()) {
+            let parent = siblings[0].get_parent().expect("a transaction is inside the body");
             let groups: Vec<_> =
-                GROUP_NAMES.into_iter().flat_map(|name| iter_children(parent, name)).collect();
+                GROUP_NAMES.into_iter().flat_map(|name| parent.iter_children(name)).collect();
             let shared = ["OrgnlMsgId", "OrgnlMsgNmId"].map(|name| match groups[..] {
                 [group] => find_identifier(group, name),
                 _ => None,

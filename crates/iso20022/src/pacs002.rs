@@ -17,10 +17,10 @@ const MAX_DETAIL_LENGTH: usize = 105;
 /// The most `AddtlInf` elements over which one detail is spread.
 const MAX_DETAIL_COUNT: usize = 3;
 
-/// Qualifies the status of a repeat whose content was not compared.
-pub const LOST_KEY_DETAIL: &str =
-    "the key of the earlier payment is lost, so only its references and values were compared";
-const LOST_NOTICE_KEY_DETAIL: &str = "nothing was sent again; the key of the earlier notice is lost, so its content was not compared";
+/// Explains why a repeat whose content cannot be compared gets no outcome.
+pub const LOST_KEY_DETAIL: &str = "nothing was sent: an earlier request has this id and these values, \
+    but its key is lost, so its content cannot be compared; if this is its retry, its outcome applies, \
+    and a new id could pay twice";
 
 /// Suffices for the report of one settled transaction.
 const TYPICAL_REPORT_BYTES: usize = 1280;
@@ -78,14 +78,16 @@ pub struct TransactionStatus {
     pub status: Status,
     /// Whether the status is the outcome of an earlier submission.
     pub is_repeat: bool,
-    /// Whether the key of that submission is lost, so that its content was not compared.
+    /// Whether the key of `original` is lost, so that it may be this transaction or another one.
     pub is_content_unverified: bool,
-    /// With a rejection: the other instruction that has the transfer id or another reference.
+    /// With a rejection or a lost key: the instruction that has the transfer id or another reference.
     pub original: Option<Original>,
     /// The business date of a settlement, in days since 1970-01-01, if the network has a cut-over.
     pub business_date: Option<u32>,
     /// Present in the answer to a pacs.028 or a pacs.002.
     pub inquiry: Option<Box<Inquiry>>,
+    /// Present while a camt.050 needs several operators' approvals.
+    pub proposal: Option<Box<pelham_types::ProposedAction>>,
 }
 
 /// What the answer to a status request has besides the status.
@@ -147,6 +149,7 @@ impl TransactionStatus {
             original: None,
             business_date: None,
             inquiry: None,
+            proposal: None,
         }
     }
 
@@ -265,23 +268,19 @@ fn write_status(xml: &mut XmlWriter<impl Write>, transaction: &TransactionStatus
         Status::Settled { time_ms, .. } => {
             if transaction.is_repeat && inquiry.is_none() {
                 xml.write_nested("StsRsnInf", |xml| {
-                    write_detail(xml, "already settled; nothing was paid again")?;
-                    write_detail(
-                        xml,
-                        if transaction.is_content_unverified { LOST_KEY_DETAIL } else { "" },
-                    )
+                    write_detail(xml, "already settled; nothing was paid again")
                 })?;
             }
             xml.write_text("FctvIntrBkSttlmDt/DtTm", &format_time(*time_ms))?;
-        }
-        Status::Delivered { .. } if transaction.is_content_unverified => {
-            xml.write_nested("StsRsnInf", |xml| write_detail(xml, LOST_NOTICE_KEY_DETAIL))?;
         }
         Status::Delivered { .. } => {}
         Status::Open { is_queued, .. } => xml.write_nested("StsRsnInf", |xml| {
             xml.write_text("Rsn/Prtry", if *is_queued { "QUEUED" } else { "RESERVED" })?;
             write_detail(xml, "not paid yet; a final status follows")
         })?,
+        Status::Pending if transaction.is_content_unverified => {
+            xml.write_nested("StsRsnInf", |xml| write_detail(xml, LOST_KEY_DETAIL))?;
+        }
         Status::Pending => {
             if let Some(detail) = inquiry.as_ref().and_then(|inquiry| inquiry.detail.as_ref()) {
                 xml.write_nested("StsRsnInf", |xml| write_detail(xml, detail))?;

@@ -4,9 +4,10 @@ use pelham_crypto::hash_value;
 use pelham_types::{AccountId, ReferenceHashes, input::is_placeholder};
 pub use pelham_types::{IdElement, record_ids::derive_custom_id};
 use pelham_types::{TransferId, derive_transfer_id, input::parse_transfer_id};
-use roxmltree::Node;
 
-use crate::{Rejection, document::find_text, original::find_identifier, reason::reject_malformed};
+use crate::{
+    Rejection, document::find_text, original::find_identifier, reason::reject_malformed, tree::Node,
+};
 
 /// A transaction's identifiers, which its status report repeats.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -1,10 +1,8 @@
 //! Any message that a member submits.
 
 use crate::{
-    Answer, LiquidityTransfer, Message, Notice, Rejection, StatusRequest,
-    document::{decode_text, parse_document},
-    envelope::Envelope,
-    message_type::MessageType,
+    Answer, LiquidityTransfer, Message, Notice, Rejection, StatusRequest, document::decode_text,
+    envelope::Envelope, message_type::MessageType, tree::Document,
 };
 
 /// A submitted message, by its effect.
@@ -26,7 +24,7 @@ impl<'a> Request<'a> {
     /// Parses the one business message in an XML document.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Rejection> {
         let text = decode_text(bytes)?;
-        let document = parse_document(&text)?;
+        let document = Document::parse(&text)?;
         let envelope = Envelope::locate_parts(&document)?;
         Ok(match envelope.message_type {
             MessageType::StatusRequest => Self::Status(StatusRequest::parse(&envelope)?),

@@ -12,9 +12,11 @@ use jiff::{
     fmt::temporal::Pieces,
     tz::TimeZone,
 };
-use roxmltree::Node;
 
-use crate::{Reason, Rejection, document::find_text, envelope::Envelope, reason::reject_malformed};
+use crate::{
+    Reason, Rejection, document::find_text, envelope::Envelope, reason::reject_malformed,
+    tree::Node,
+};
 
 /// The elements that hold a start, in the group header or the transaction.
 const START_PATHS: [&str; 3] = ["IntrBkSttlmDt", "SttlmDt", "SttlmTmReq/FrTm"];

@@ -2,12 +2,7 @@
 
 use std::ops::Range;
 
-use roxmltree::Node;
-
-use crate::{
-    document::{find_element, iter_children},
-    envelope::Envelope,
-};
+use crate::{envelope::Envelope, tree::Node};
 
 /// The bytes that surround each transaction of a split message.
 #[derive(Debug)]
@@ -22,19 +17,19 @@ impl Frame {
     /// transactions. So may the message's `SplmtryData` and the envelope's own elements, which
     /// only a sole creditor gets.
     pub fn new(envelope: &Envelope, transactions: Range<usize>, has_one_creditor: bool) -> Self {
-        let (header, document) = (envelope.group_header, envelope.body.document());
+        let (header, document) = (envelope.group_header, envelope.body.get_document());
         let total_name = envelope.message_type.get_amount_names().total;
-        let totals = ["CtrlSum", total_name].map(|name| find_element(header, name));
-        let signature = envelope.application_header.and_then(|node| find_element(node, "Sgntr"));
+        let totals = ["CtrlSum", total_name].map(|name| header.find_element(name));
+        let signature = envelope.application_header.and_then(|node| node.find_element("Sgntr"));
         let free_content =
-            iter_children(envelope.body, "SplmtryData").chain(envelope.iter_free_elements());
+            envelope.body.iter_children("SplmtryData").chain(envelope.iter_free_elements());
         let omitted = (totals.into_iter().flatten().chain(signature))
-            .chain(document.descendants().filter(|node| node.is_comment() || node.is_pi()))
+            .chain(document.iter_descendants().filter(|node| node.is_annotation()))
             .chain(free_content.filter(|_| !has_one_creditor));
-        let mut edits: Vec<_> = omitted.map(|node| (node.range(), "")).collect();
-        edits.extend(find_element(header, "NbOfTxs").and_then(get_content_range).zip(Some("1")));
+        let mut edits: Vec<_> = omitted.map(|node| (node.get_range(), "")).collect();
+        edits.extend(header.find_element("NbOfTxs").and_then(get_content_range).zip(Some("1")));
         edits.sort_by_key(|(range, replacement)| (range.start, replacement.is_empty()));
-        let text = document.input_text();
+        let text = document.get_input_text();
         Self {
             prefix: apply_edits(text, 0..transactions.start, &edits),
             suffix: apply_edits(text, transactions.end..text.len(), &edits),
@@ -43,9 +38,9 @@ impl Frame {
 }
 
 fn get_content_range(element: Node) -> Option<Range<usize>> {
-    let range = element.range();
-    let text = &element.document().input_text()[range.clone()];
-    let start = element.first_child()?.range().start;
+    let range = element.get_range();
+    let text = &element.get_document().get_input_text()[range.clone()];
+    let start = element.iter_child_nodes().next()?.get_range().start;
     Some(start..range.start + text.rfind("</")?)
 }
 

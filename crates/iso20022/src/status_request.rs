@@ -1,7 +1,6 @@
 //! A pacs.028, which is answered from the ledger and sent to nobody.
 
 use pelham_types::{AccountId, Configuration, Entry, TransferId};
-use roxmltree::Node;
 
 use crate::{
     OriginalPayment, References, Rejection,
@@ -13,6 +12,7 @@ use crate::{
     message_type::MessageType,
     reason::reject_malformed,
     structure::check_structure,
+    tree::Node,
 };
 
 /// The most transactions in one request. Each takes several reads.

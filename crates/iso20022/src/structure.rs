@@ -3,14 +3,16 @@
 //! A misspelled, repeated or foreign element could make this parser and the creditor's read
 //! different payments from the same bytes, so each is refused.
 
-use roxmltree::Node;
+use std::sync::LazyLock;
+
+use xmlparser::{Token, Tokenizer};
 
 use crate::{
     Rejection,
-    document::{find_element, get_line, get_name},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
+    tree::{Node, hash_name},
 };
 
 /// What an element may contain.
@@ -221,90 +223,138 @@ const SWIFT_HEADER: Content = Children(&[
     ("Dup", Opaque),
 ]);
 
+/// A [`Content`], prepared for searches.
+enum Schema {
+    Text,
+    Opaque,
+    /// The hash of each child's name, and its rule at the same index.
+    Children(Vec<u32>, Vec<Rule>),
+}
+
+struct Rule {
+    name: &'static str,
+    /// Stands for the child in a set of its siblings. It is 0 if the child may repeat.
+    bit: u128,
+    schema: Schema,
+}
+
+impl Schema {
+    fn new(content: Content) -> Self {
+        let rows = match content {
+            Text => return Self::Text,
+            Opaque => return Self::Opaque,
+            Children(rows) => rows,
+        };
+        let mut rules: Vec<Rule> = Vec::new();
+        for (name, content) in rows.iter().flat_map(|row| row.0.split(' ').map(|x| (x, row.1))) {
+            let bit = match name {
+                // The earlier name of `BICFI`, which precedes it.
+                "BIC" => 1 << (rules.len() - 1),
+                _ if name.ends_with('*') => 0,
+                _ => 1 << rules.len(),
+            };
+            rules.push(Rule { name: name.trim_end_matches('*'), bit, schema: Self::new(content) });
+        }
+        Self::Children(rules.iter().map(|rule| hash_name(rule.name.as_bytes())).collect(), rules)
+    }
+}
+
+/// Returns the [`Schema`] of the constant `content`.
+macro_rules! get_schema {
+    ($content:expr) => {{
+        static SCHEMA: LazyLock<Schema> = LazyLock::new(|| Schema::new($content));
+        &*SCHEMA
+    }};
+}
+
 /// Checks the elements of the message and of its application header.
 pub(crate) fn check_structure(envelope: &Envelope) -> Result<(), Rejection> {
-    let content = match envelope.message_type {
-        MessageType::CustomerTransfer | MessageType::InstitutionTransfer => CREDIT_TRANSFER,
-        MessageType::Return => RETURN,
-        MessageType::StatusRequest => STATUS_REQUEST,
-        MessageType::CancellationRequest => CANCELLATION_REQUEST,
-        MessageType::Resolution => RESOLUTION,
-        MessageType::StatusReport => STATUS_REPORT,
-        MessageType::LiquidityTransfer => LIQUIDITY_TRANSFER,
-        MessageType::Other => Opaque,
+    use MessageType::{CustomerTransfer, InstitutionTransfer};
+    let schema = match envelope.message_type {
+        CustomerTransfer | InstitutionTransfer => get_schema!(CREDIT_TRANSFER),
+        MessageType::Return => get_schema!(RETURN),
+        MessageType::StatusRequest => get_schema!(STATUS_REQUEST),
+        MessageType::CancellationRequest => get_schema!(CANCELLATION_REQUEST),
+        MessageType::Resolution => get_schema!(RESOLUTION),
+        MessageType::StatusReport => get_schema!(STATUS_REPORT),
+        MessageType::LiquidityTransfer => get_schema!(LIQUIDITY_TRANSFER),
+        MessageType::Other => &Schema::Opaque,
     };
-    check_root(envelope.body, content)?;
-    if envelope.body.first_element_child() != Some(envelope.group_header) {
+    check_root(envelope.body, schema)?;
+    if envelope.body.get_first_element() != Some(envelope.group_header) {
         return Err(reject_element(envelope.group_header, "must precede the transactions"));
     }
     let Some(header) = envelope.application_header else { return Ok(()) };
-    let is_swift_header = find_element(header, "MsgRef").is_some();
-    check_root(header, if is_swift_header { SWIFT_HEADER } else { APPLICATION_HEADER })
+    match header.find_element("MsgRef") {
+        Some(_) => check_root(header, get_schema!(SWIFT_HEADER)),
+        None => check_root(header, get_schema!(APPLICATION_HEADER)),
+    }
 }
 
 /// An envelope may declare `root` in its own namespace, so the first child sets the message's.
-fn check_root(root: Node, content: Content) -> Result<(), Rejection> {
-    let namespace = root.first_element_child().and_then(|child| child.tag_name().namespace());
-    check_element(root, content, namespace)
+fn check_root(root: Node, schema: &Schema) -> Result<(), Rejection> {
+    check_element(root, schema, root.get_first_element().unwrap_or(root))
 }
 
-/// Recurses at most as deep as the tables are nested.
-fn check_element(
-    element: Node,
-    content: Content,
-    namespace: Option<&str>,
+/// Each child must have the namespace of `first`. Recurses at most as deep as the tables are nested.
+fn check_element<'a, 'input>(
+    element: Node<'a, 'input>,
+    schema: &Schema,
+    first: Node<'a, 'input>,
 ) -> Result<(), Rejection> {
-    let rows = match content {
-        Opaque => return Ok(()),
-        Text => &[],
-        Children(rows) => rows,
+    let (hashes, rules) = match schema {
+        Schema::Opaque => return Ok(()),
+        Schema::Text if is_interrupted(element) => {
+            let problem =
+                "has a comment, a processing instruction or a CDATA section beside its value";
+            return Err(reject_element(element, problem));
+        }
+        Schema::Text => (&[][..], &[][..]),
+        Schema::Children(hashes, rules) => (&hashes[..], &rules[..]),
     };
-    for child in element.children() {
-        if child.is_text() && !rows.is_empty() && !child.text().unwrap_or("").trim().is_empty() {
+    let mut seen_bits = 0;
+    for child in element.iter_child_nodes() {
+        if !rules.is_empty() && child.get_own_text().is_some_and(|text| !text.trim().is_empty()) {
             return Err(reject_element(element, "has text outside its child elements"));
         }
         if !child.is_element() {
             continue;
         }
-        let Some((content, is_repeatable)) = find_rule(rows, get_name(child)) else {
-            return Err(reject_element(child, &format!("is not allowed in {}", get_name(element))));
+        let candidates = hashes.iter().zip(rules).filter(|x| *x.0 == child.get_name_hash());
+        let Some(rule) = candidates.map(|x| x.1).find(|rule| rule.name == child.get_name()) else {
+            return Err(reject_element(
+                child,
+                &format!("is not allowed in {}", element.get_name()),
+            ));
         };
-        if child.tag_name().namespace() != namespace {
+        if !child.shares_namespace(first) {
             return Err(reject_element(child, "has another namespace than the message"));
         }
-        // Each name that may not repeat is searched at most twice, so the time is linear.
-        let name = get_current_name(child);
-        if !is_repeatable && child.prev_siblings().skip(1).any(|x| get_current_name(x) == name) {
+        if seen_bits & rule.bit != 0 {
             return Err(reject_element(child, "is repeated; it may occur only once"));
         }
-        check_element(child, content, namespace)?;
+        seen_bits |= rule.bit;
+        check_element(child, &rule.schema, first)?;
     }
     Ok(())
 }
 
-/// `BIC` is the earlier name of `BICFI`.
-fn get_current_name<'input>(element: Node<'_, 'input>) -> &'input str {
-    Some(get_name(element)).filter(|name| *name != "BIC").unwrap_or("BICFI")
+/// Returns whether a DOM has several nodes for the value of `element`, of which a reader may take only one.
+fn is_interrupted(element: Node) -> bool {
+    let source = &element.get_document().get_input_text()[element.get_range()];
+    // The start tag and the end tag have one each.
+    if source.bytes().filter(|byte| *byte == b'<').count() <= 2 {
+        return false;
+    }
+    let is_node = |token: &Token| match token {
+        Token::Text { text } => !text.trim().is_empty(),
+        _ => matches!(token, Token::Cdata { .. }),
+    };
+    element.iter_child_nodes().any(Node::is_annotation)
+        || (element.get_first_element().is_none()
+            && Tokenizer::from(source).map_while(Result::ok).filter(is_node).count() > 1)
 }
 
-/// Returns the content of the child `name`, and whether it may repeat.
-fn find_rule(rows: &[(&str, Content)], name: &str) -> Option<(Content, bool)> {
-    let name = name.as_bytes();
-    rows.iter().find_map(|(names, content)| {
-        let names = names.as_bytes();
-        let starts = memchr::memchr_iter(*name.first()?, names);
-        starts.filter(|&start| start == 0 || names[start - 1] == b' ').find_map(|start| match names
-            [start..]
-            .strip_prefix(name)?
-            .first()
-        {
-            None | Some(b' ') => Some((*content, false)),
-            Some(b'*') => Some((*content, true)),
-            Some(_) => None,
-        })
-    })
-}
-
-fn reject_element(element: Node, problem: &str) -> Rejection {
-    reject_malformed(format!("{} in line {} {problem}", get_name(element), get_line(element)))
+pub(crate) fn reject_element(element: Node, problem: &str) -> Rejection {
+    reject_malformed(format!("{} in line {} {problem}", element.get_name(), element.get_line()))
 }

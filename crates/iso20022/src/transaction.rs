@@ -4,20 +4,21 @@ use std::{ops::Range, sync::Arc};
 
 use pelham_crypto::{Digest, hash_value};
 use pelham_types::{AccountId, Configuration, ReferenceHashes, TransferId};
-use roxmltree::Node;
 
 use crate::{
     CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Payment, Reason, References, Rejection,
     agents::{Agents, Routing},
     amounts::check_instructed_amount,
     camt053::format_account_id,
-    document::{find_element, find_text, get_currency, get_text, hash_content},
+    document::{find_text, get_text, hash_content},
     envelope::Envelope,
     message_type::MessageType,
     method::{check_group_method, check_payment_type, is_instant},
+    parties::check_participant_limit,
     reason::reject_malformed,
     references::{derive_custom_id, derive_return_id},
     schedule::{Period, Schedule},
+    tree::Node,
 };
 
 /// Elements that may differ between two copies of one transaction. The payment's amount and its
@@ -120,7 +121,7 @@ impl Transaction {
         original: Option<Result<OriginalPayment, Rejection>>,
     ) -> Self {
         let amount_names = group.kind.0.get_amount_names();
-        let amount = find_element(element, amount_names.settled);
+        let amount = element.find_element(amount_names.settled);
         let scheme_request = match original {
             Some(_) => SchemeRequest::default(),
             None => SchemeRequest::parse(element, group),
@@ -143,11 +144,11 @@ impl Transaction {
         Self {
             references,
             amount: amount.and_then(get_text),
-            currency: amount.and_then(get_currency).map(str::to_owned),
+            currency: amount.and_then(Node::get_currency).map(str::to_owned),
             original: original
                 .map(|original| original?.check_subject(&CREDIT_TRANSFER_TYPES).map(Box::new)),
             scheme_request,
-            range: element.range(),
+            range: element.get_range(),
             agents,
             period,
             group: Arc::clone(group),
@@ -203,19 +204,8 @@ impl Transaction {
         &Payment { currency, amount, .. }: &Payment,
     ) -> Result<(), Rejection> {
         let agents = self.agents.as_ref().ok();
-        let Some(entry) = agents.and_then(|x| x.find_indirect_debtor(routing, signer)) else {
-            return Ok(());
-        };
-        let mut limits = entry.payment_limits.iter();
-        limits.find(|&&(code, limit)| code == currency.code && amount > limit).map_or(
-            Ok(()),
-            |limit| {
-                let (name, limit) = (&entry.identifier, currency.format_amount(limit.1));
-                let detail =
-                    format!("the directory limits {name} to {limit} {} a payment", currency.code);
-                Err(Rejection::new(Reason::AmountTooLarge, detail))
-            },
-        )
+        let entry = agents.and_then(|agents| agents.find_indirect_debtor(routing, signer));
+        entry.map_or(Ok(()), |entry| check_participant_limit(entry, currency, amount))
     }
 
     /// Returns the Unix time before which the transaction must not settle, or 0.
@@ -247,6 +237,13 @@ impl Transaction {
     /// differ in which bank they pay.
     pub fn may_name_member(&self, configuration: &Configuration, member: AccountId) -> bool {
         self.agents.as_ref().map_or(true, |agents| agents.names_member(configuration, member))
+    }
+
+    /// Returns whether `other` has the same amount and currency, and the same agents from which the creditor follows.
+    pub fn states_same_values(&self, other: &Self) -> bool {
+        let agents = self.agents.as_ref().ok().zip(other.agents.as_ref().ok());
+        (&self.amount, &self.currency) == (&other.amount, &other.currency)
+            && agents.is_some_and(|(own, other)| own.get_receivers() == other.get_receivers())
     }
 
     /// Returns the payment that this transaction returns, if it is a well-formed return.

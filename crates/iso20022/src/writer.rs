@@ -2,7 +2,7 @@
 
 use std::io::{Error, Result, Write};
 
-use jiff::Timestamp;
+use jiff::{Timestamp, fmt::temporal::DateTimePrinter};
 use pelham_types::{Currency, TransferId, client_protocol::Cursor};
 use quick_xml::escape::partial_escape;
 use uuid::{Variant, Version};
@@ -63,7 +63,13 @@ impl<W: Write> XmlWriter<W> {
 
     fn write_content(&mut self, text: &str) -> Result<()> {
         self.is_after_text = true;
-        self.output.write_all(partial_escape(text).as_bytes())
+        // Without a branch, this is vectorized.
+        let has_markup =
+            text.bytes().fold(false, |x, byte| x | matches!(byte, b'<' | b'>' | b'&' | b'\r'));
+        match has_markup {
+            true => self.output.write_all(partial_escape(text).as_bytes()),
+            false => self.output.write_all(text.as_bytes()),
+        }
     }
 
     /// Writes the elements of `path` around whatever `write_content` writes.
@@ -156,7 +162,8 @@ pub fn parse_date(text: &str) -> Option<u32> {
 /// Formats Unix time as RFC 3339 in UTC, with milliseconds.
 pub fn format_time(unix_ms: u64) -> String {
     let timestamp = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-    format!("{:.3}", timestamp.unwrap_or(Timestamp::MAX))
+    const PRINTER: DateTimePrinter = DateTimePrinter::new().precision(Some(3));
+    PRINTER.timestamp_to_string(&timestamp.unwrap_or(Timestamp::MAX))
 }
 
 /// Formats an entry's location as `HEIGHT-POSITION`.

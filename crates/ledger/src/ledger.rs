@@ -8,8 +8,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::MerkleTree;
 use pelham_types::{
-    AccountId, Batch, BlockId, BlockVersion, Configuration, Digest, Entry, FullBlock, Header,
-    Height, LedgerState, LedgerTime, Network, Outcome, Position, RuleVersion, StateProof,
+    AccountId, Batch, BlockId, BlockVersion, BucketCounts, Configuration, Digest, Entry, FullBlock,
+    Header, Height, LedgerState, LedgerTime, Network, Outcome, Position, RuleVersion, StateProof,
     get_latest_rule_version,
 };
 
@@ -300,6 +300,13 @@ impl Ledger {
         };
         let bundles = batches.flat_map(|batch| &batch.bundles);
         let instruction_count = bundles.clone().map(|bundle| bundle.instructions.len()).sum();
+        // A list that grows is copied whole. Only an open payment can be answered.
+        let answer_count = match self.open_payments.get_deadline_bound_ms() {
+            Some(_) => {
+                bundles.clone().flat_map(|x| &x.instructions).filter(|x| x.kind.is_answer()).count()
+            }
+            None => 0,
+        };
         let parent_configuration = self.core.configuration.clone();
         let context = BlockContext {
             network_id: self.core.network_id,
@@ -314,11 +321,11 @@ impl Ledger {
             rule_state,
             index,
             results: BlockResults {
-                entries: Vec::with_capacity(instruction_count),
+                entries: Vec::with_capacity(instruction_count + answer_count),
                 outcomes: Vec::with_capacity(instruction_count),
                 ..BlockResults::default()
             },
-            decisions: Vec::new(),
+            decisions: Vec::with_capacity(answer_count),
         };
         let results = context.execute_bundles(bundles).map_err(ExecutionError::Index)?;
         if !Arc::ptr_eq(&self.core.configuration, &parent_configuration) {
@@ -361,10 +368,19 @@ impl Ledger {
         let BlockResults { entries, outcomes, unauthorized_bundle_count, incomplete_bundles } =
             results;
         self.core.entry_count += entries.len() as u64;
-        let tree = MerkleTree::new(Entry::hash_leaves(&entries));
+        let mut leaves = Vec::with_capacity(entries.len());
         let account_count = self.core.balances.get_member_count();
-        let id_chain_bytes =
-            self.core.accumulator.add_block(block.round, account_count, batch_count, &entries);
+        let id_chain_bytes = self.core.accumulator.add_block_with(
+            block.round,
+            account_count,
+            batch_count,
+            &entries,
+            |chunk| leaves.extend(Entry::hash_leaves(chunk)),
+        );
+        let tree = MerkleTree::new(leaves);
+        if let StateFormat::Rules(state) = &mut self.core.format {
+            state.bucket_digests = BucketCounts::hash_busy_accounts(&entries, account_count);
+        }
         let (balances_root, state_proof) = self.commit_state();
         let header = Header {
             height: block.round,
@@ -405,5 +421,57 @@ impl Ledger {
             StateProof { state, account_count: index as u32, merkle_path }
         };
         (root, state.map(build_proof))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::{
+        CurrencyCode, FaultBounds, LinkLeg, Posting, TransferId, development::DevelopmentNetwork,
+    };
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::state::{Condition, OpenPayment};
+
+    #[test]
+    fn reservations_are_inconsistent_if_any_counter_differs_from_the_open_payments() {
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let network = Network::new(DevelopmentNetwork::generate(bounds, rng).genesis).unwrap();
+        let (debtor, currency) = (AccountId(0), CurrencyCode(*b"EUR"));
+        let is_consistent = |booked, reserved: Option<i64>, open_payment_count| {
+            let mut ledger = Ledger::new(&network);
+            ledger.core.balances.apply_posting(Posting {
+                account: debtor,
+                currency,
+                amount: booked,
+            });
+            ledger.open_payments.insert_payment(OpenPayment {
+                first_entry: Default::default(),
+                terms: LinkLeg {
+                    debtor,
+                    id: TransferId::nil(),
+                    creditor: AccountId(1),
+                    currency,
+                    amount: 5,
+                },
+                deadline_ms: 1,
+                condition: Condition::Answer,
+            });
+            ledger.accounts.extend_to(6);
+            let account = ledger.accounts.get_account_mut(debtor);
+            account.open_payment_count = open_payment_count;
+            reserved
+                .into_iter()
+                .for_each(|amount| account.get_position_mut(currency).reserved = amount);
+            ledger.has_consistent_reservations()
+        };
+        assert!(is_consistent(5, Some(5), 1));
+        for (booked, reserved, count) in
+            [(4, Some(5), 1), (5, Some(4), 1), (5, None, 1), (5, Some(5), 2)]
+        {
+            assert!(!is_consistent(booked, reserved, count), "{booked} {reserved:?} {count}");
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! A [`PartialLedger`] has the small state, the outlines of the two large tables, and any of their
 //! chunks as *parts*. Each part is verified by itself against its outline, and so against the header.
 
-use std::{io, sync::Arc};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_types::{
@@ -15,7 +15,7 @@ use pelham_types::{
 use crate::{
     Ledger,
     ledger::LedgerCore,
-    state::{AccountTable, OpenPayments, Page, TableBuilder, TableOutline},
+    state::{AccountTable, OpenPayments, Page, Shared, TableBuilder, TableOutline},
 };
 
 /// An encoded chunk, after its table and its index.
@@ -35,8 +35,8 @@ pub struct PartialLedger {
 #[derive(Clone)]
 pub struct LedgerBuilder {
     core: LedgerCore,
-    accounts: TableBuilder<Arc<AccountState>>,
-    pages: TableBuilder<Arc<Page>>,
+    accounts: TableBuilder<Shared<AccountState>>,
+    pages: TableBuilder<Shared<Page>>,
 }
 
 impl Ledger {

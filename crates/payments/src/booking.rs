@@ -1,19 +1,19 @@
 //! A certified entry together with the banks' own references.
 
-use pelham_client::{CertifiedEntry, PayloadResult, TransferContent};
+use pelham_client::{CertifiedEntry, TransferContent};
 use pelham_iso20022::{BankReferences, camt053::Booking};
 use pelham_types::{Configuration, Entry};
 
-/// Returns the references of `entry`. An unreadable payload adds none.
-pub fn extract_references(entry: &CertifiedEntry, content: &TransferContent) -> BankReferences {
-    let payload = match &content.payload {
-        PayloadResult::Available(payload) => &payload[..],
-        PayloadResult::BadEncoding | PayloadResult::MissingKey => &[],
-    };
+/// Returns the references of `entry`, without comparing them with it. An unreadable payload adds none.
+pub(crate) fn extract_references(
+    entry: &CertifiedEntry,
+    content: &TransferContent,
+) -> BankReferences {
+    let payload = content.payload.clone().into_result().unwrap_or_default();
     BankReferences::parse(
         entry.get_first_entry().get_entry(),
         content.reference.as_deref(),
-        payload,
+        &payload,
     )
 }
 
@@ -22,7 +22,7 @@ pub fn extract_references(entry: &CertifiedEntry, content: &TransferContent) -> 
 pub fn build_booking(
     configuration: &Configuration,
     entry: &CertifiedEntry,
-    content: Option<&TransferContent>,
+    references: BankReferences,
 ) -> Booking {
     let time_ms = entry.get_header().time_ms;
     Booking {
@@ -30,7 +30,7 @@ pub fn build_booking(
         time_ms,
         business_date: find_business_date(configuration, time_ms),
         entry: Entry { outcome: entry.get_outcome(), ..*entry.get_first_entry().get_entry() },
-        references: content.map(|content| extract_references(entry, content)).unwrap_or_default(),
+        references,
     }
 }
 

@@ -6,14 +6,14 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pelham_client::ReadError;
+use futures_util::FutureExt;
 use pelham_iso20022::{
     Reason, References, Rejection, Request,
     pacs002::{Status, StatusReport, TransactionStatus},
 };
 use pelham_types::Configuration;
 
-use crate::{Settler, Submission, legacy, message::PreparedMessage};
+use crate::{Settler, Submission, legacy, message::PreparedMessage, submission::retry_timeouts};
 
 /// Input is accepted under a configuration that was the newest at most this long ago. It is refused
 /// only under one that was the newest after the input arrived.
@@ -25,7 +25,7 @@ impl Settler {
     pub async fn refresh_configuration(self) {
         loop {
             // After a failure, each request waits for a poll of its own.
-            self.client.fetch_recent_configuration(MAX_CONFIGURATION_AGE).await.ok();
+            self.get_client().fetch_recent_configuration(MAX_CONFIGURATION_AGE).await.ok();
             tokio::time::sleep(MAX_CONFIGURATION_AGE / 10).await;
         }
     }
@@ -58,17 +58,27 @@ impl Submission {
         }
     }
 
-    /// Like [`Self::confirm_check`] for a message that `prepare` has made from `bytes`.
+    /// Like [`Self::confirm_check`] for a `message` that `prepare` has made from `bytes`.
     pub async fn confirm_message(
         &self,
-        prepared: (Arc<Configuration>, PreparedMessage),
+        (configuration, message): (Arc<Configuration>, &mut PreparedMessage),
         bytes: &Bytes,
         prepare: impl Fn(&Configuration) -> PreparedMessage,
-    ) -> PreparedMessage {
-        if prepared.1.may_be_unreadable() && Request::parse(bytes).is_err() {
-            return prepared.1;
+    ) {
+        if message.may_be_unreadable() && Request::parse(bytes).is_err() {
+            return;
         }
-        self.confirm_check(prepared, prepare, PreparedMessage::may_have_refusal).await
+        // Nearly every message needs no wait, whose future is large.
+        let read =
+            || self.get_client().fetch_recent_configuration(MAX_CONFIGURATION_AGE).now_or_never();
+        let is_confirmed = !message.may_have_refusal()
+            && read().is_some_and(|recent| recent.is_ok_and(|x| x.height == configuration.height));
+        if !is_confirmed {
+            let checked = (configuration, std::mem::take(message));
+            *message =
+                Box::pin(self.confirm_check(checked, prepare, PreparedMessage::may_have_refusal))
+                    .await;
+        }
     }
 
     /// Settles `message`. After an abort, each rejection that a configuration could change is pending.
@@ -95,16 +105,9 @@ impl Submission {
     }
 
     async fn wait_for_configuration(&self, max_age: Duration) -> Option<Arc<Configuration>> {
-        let read = async {
-            loop {
-                match self.get_client().fetch_recent_configuration(max_age).await {
-                    Err(ReadError::Timeout { .. }) => {}
-                    result => return result.ok(),
-                }
-            }
-        };
+        let read = retry_timeouts(|| self.get_client().fetch_recent_configuration(max_age));
         // Only a refusal needs a new poll, so a slow one must not hold up other submissions.
         let read = self.run_until_deadline(read);
-        if max_age.is_zero() { read.await? } else { self.watch_precondition(read).await? }
+        if max_age.is_zero() { read.await?.ok() } else { self.watch_precondition(read).await?.ok() }
     }
 }

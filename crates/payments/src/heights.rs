@@ -1,9 +1,9 @@
 //! What a process knows of the ledger's height, and the checks of heights that callers name.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use pelham_client::{Client, Cursor, ReadError, ReadOptions};
+use pelham_client::{Client, Cursor, ReadError, ReadOptions, get_unix_time_ms};
 use pelham_types::{Header, Height, ValidatorIndex};
 use tokio::time::timeout;
 
@@ -38,8 +38,7 @@ impl HeightTracker {
 
     /// Returns a time that the ledger has reached. A reset may have undone one ahead of the local clock.
     pub(crate) fn get_known_time_ms(&self) -> u64 {
-        let local_ms = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-        self.known.lock().1.min(local_ms)
+        self.known.lock().1.min(get_unix_time_ms())
     }
 
     pub(crate) fn record_header(&self, &Header { height, time_ms, .. }: &Header) {

@@ -5,6 +5,7 @@
 //! | [`message`] | carries out an ISO 20022 message and builds its pacs.002 |
 //! | [`payment_file`] | checks and settles a CSV file |
 //! | `terms`, [`open_payments`], `reservations` | two phases, the queue, links and funding requests |
+//! | `content` | compares a payload with its entry, before a bank gets it |
 //! | `resolution` | the final outcome of an id, without paying |
 //! | [`settlement`], `links` | results, as all interfaces report them |
 //! | `ledger`, `submission` | what those ask of the ledger, and the answers under a deadline |
@@ -17,6 +18,7 @@
 
 mod booking;
 mod configuration_check;
+mod content;
 mod content_queue;
 mod duplicates;
 mod heights;
@@ -37,8 +39,9 @@ mod submission;
 mod terms;
 mod totals;
 
-pub use booking::{build_booking, extract_references, find_business_date};
+pub use booking::{build_booking, find_business_date};
 pub use configuration_check::MAX_CONFIGURATION_AGE;
+pub use content::{CheckedContent, PayloadError, check_content, is_answerable};
 pub use duplicates::find_duplicates;
 pub use heights::HeightTracker;
 pub use ledger::{Ledger, Unavailable};

@@ -20,6 +20,19 @@ pub fn get_linked_id(kind: Kind) -> Option<TransferId> {
     }
 }
 
+/// Returns the entry of `debtor` with `id`, or for a key that of its payment.
+pub(crate) async fn find_keyed_entry(
+    ledger: &impl Ledger,
+    debtor: AccountId,
+    id: TransferId,
+) -> Result<Option<CertifiedEntry>, Unavailable> {
+    let entry = ledger.find_entry(debtor, id, 0).await?;
+    match entry.as_ref().and_then(|x| x.get_entry().instruction.kind.get_keyed_payment_id()) {
+        Some(payment_id) => ledger.find_entry(debtor, payment_id, 0).await,
+        None => Ok(entry),
+    }
+}
+
 /// Returns the entry at the end of the links from `entry`, or its completion if it has one.
 pub(crate) async fn follow_links(
     ledger: &impl Ledger,
@@ -34,14 +47,17 @@ pub(crate) async fn follow_links(
     find_latest_entry(ledger, entry).await
 }
 
-/// Replaces the entry of a conflict with the payment behind it.
+/// Replaces the entry of a conflict or an unverified repeat with the latest one of the payment behind it.
 pub(crate) async fn find_conflicting_payment(
     ledger: &impl Ledger,
     result: TransferResult,
 ) -> TransferResult {
-    let TransferResult::Conflict(entry) = result else { return result };
-    let payment = Box::pin(follow_links(ledger, entry)).await;
-    payment.map_or(TransferResult::Unknown, TransferResult::Conflict)
+    let (entry, build_result): (_, fn(_) -> _) = match result {
+        TransferResult::Conflict(entry) => (entry, TransferResult::Conflict),
+        TransferResult::Unverified(entry) => (entry, TransferResult::Unverified),
+        _ => return result,
+    };
+    Box::pin(follow_links(ledger, entry)).await.map_or(TransferResult::Unknown, build_result)
 }
 
 /// Like [`Client::lookup_transfer`], but returns the payment of which `id` is a key, and the

@@ -3,14 +3,22 @@
 //! Whatever becomes of an answer or a cancellation, its result is the payment's own outcome. So a
 //! repeated, late or concurrent one needs no case of its own.
 
+use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Mode, Transfer, TransferResult};
 use pelham_iso20022::Funding;
 use pelham_types::{
-    AccountId, Action, Kind, Link, LinkLeg, MAX_LINK_LEGS, OPERATOR, Outcome, ReasonCode, Role,
-    TransferId,
+    AccountId, Action, Kind, Link, LinkLeg, MAX_LINK_LEGS, OPERATOR, Outcome, ProposedAction,
+    ReasonCode, Role, TransferId,
 };
 
-use crate::{Ledger, Unavailable, terms::select_waiting_timeout};
+use crate::{
+    Ledger, Unavailable,
+    links::{find_conflicting_payment, find_keyed_entry},
+    terms::select_waiting_timeout,
+};
+
+/// The time for which a proposal is valid.
+pub const PROPOSAL_LIFETIME_MS: u64 = 3_600_000;
 
 /// Returns the completion of `entry` if that is an open payment's first entry and has one, and
 /// otherwise `entry`.
@@ -29,19 +37,35 @@ pub(crate) async fn find_latest_entry(
     })
 }
 
-/// Returns the first entry of the payment of `debtor` that has `id` as its id or key, if the member is
-/// one of its parties.
+/// Replaces an open payment's result by its final one, if it has one or the terms wait for it.
+///
+/// It stays open only if this request has opened it, or a read has shown it open. The payment of a retry
+/// may have ended long ago.
+pub async fn finish_open_payment(ledger: &impl Ledger, result: TransferResult) -> TransferResult {
+    let TransferResult::Open(mut latest) = result else { return result };
+    if !latest.is_own() {
+        let Ok(entry) = Box::pin(find_latest_entry(ledger, latest)).await else {
+            return TransferResult::Unknown;
+        };
+        latest = entry;
+    }
+    if !latest.get_outcome().is_final() && ledger.get_terms().waits_for(latest.get_entry()) {
+        latest = Box::pin(ledger.wait_for_completion(&latest, 0)).await.unwrap_or(latest);
+    }
+    TransferResult::Certified(latest).separate_open()
+}
+
+/// Returns the first entry of the payment `id` of `debtor`, if the member is one of its parties. Only its own
+/// payment is also found by a key, because another debtor could repeat that in a later payload.
 pub async fn find_payment(
     ledger: &impl Ledger,
     debtor: AccountId,
     id: TransferId,
 ) -> Result<Option<CertifiedEntry>, Unavailable> {
-    let mut entry = ledger.find_entry(debtor, id, 0).await?;
-    if let Some(id) =
-        entry.as_ref().and_then(|x| x.get_entry().instruction.kind.get_keyed_payment_id())
-    {
-        entry = ledger.find_entry(debtor, id, 0).await?;
-    }
+    let entry = match debtor == ledger.get_member() {
+        true => find_keyed_entry(ledger, debtor, id).await?,
+        false => ledger.find_entry(debtor, id, 0).await?,
+    };
     Ok(entry.filter(|certified| {
         let entry = certified.get_entry();
         entry.get_role() == Role::Payment && entry.has_party(ledger.get_member())
@@ -129,32 +153,35 @@ pub fn build_answer_action(
     (answer.id.to_string(), Action::Answer(answer.to_bare_instruction()))
 }
 
-/// Returns a member's request `id` that the operator make `funding`. A defunding reserves its amount.
-pub fn build_funding_request(
-    id: TransferId,
-    funding: Funding,
-    timeout_ms: Option<u32>,
-) -> Transfer {
-    let transfer = Transfer::new(OPERATOR, funding.currency.code, -funding.amount).with_id(id);
-    let timeout_ms = select_waiting_timeout(timeout_ms, &transfer);
-    transfer.with_mode(Mode::TwoPhase, timeout_ms)
-}
-
-/// Makes the operator's `funding` once for `reference`. It needs no other operator's approval.
+/// Makes the operator's `funding` once for `reference`, without other operators' approvals. A member asks
+/// the operator for it, and a defunding then reserves its amount.
 pub async fn submit_funding(
     ledger: &impl Ledger,
     reference: &str,
-    funding: Funding,
+    Funding { member, currency, amount }: Funding,
+    payload: Bytes,
 ) -> TransferResult {
-    let Funding { member, currency, amount } = funding;
-    let transfer = Transfer::new(member, currency.code, amount).with_reference(reference);
-    match ledger.submit_transfer(transfer.clone()).await {
+    let mut transfer = Transfer::new(member, currency.code, amount).with_reference(reference);
+    if ledger.get_member() != OPERATOR {
+        let timeout_ms = select_waiting_timeout(ledger.get_terms().timeout_ms, &transfer);
+        transfer = Transfer { creditor: OPERATOR, amount: -amount, ..transfer }
+            .with_mode(Mode::TwoPhase, timeout_ms);
+    }
+    let result = match ledger.submit_transfer(transfer.clone().with_payload(payload.clone())).await
+    {
         // Without its reference, the transfer has nothing to encrypt and needs no key.
-        TransferResult::NoCreditorKey => {
+        TransferResult::NoCreditorKey if payload.is_empty() => {
             ledger.submit_transfer(Transfer { reference: None, ..transfer }).await
         }
         result => result,
-    }
+    };
+    find_conflicting_payment(ledger, result).await
+}
+
+/// Returns `action` without any approval, valid for [`PROPOSAL_LIFETIME_MS`].
+pub fn build_proposal(reference: String, action: Action, now_ms: u64) -> ProposedAction {
+    let expires_at_ms = now_ms + PROPOSAL_LIFETIME_MS;
+    ProposedAction { reference, expires_at_ms, action, approvals: Vec::new() }
 }
 
 /// The legs of one link, of all debtors.

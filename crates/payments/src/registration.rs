@@ -5,71 +5,46 @@
 use std::sync::Arc;
 
 use pelham_client::{ReadOptions, TransferResult};
-use pelham_iso20022::{Reason, Rejection};
 use pelham_types::{
     AccountId, Action, CREDIT_TRANSFER_TYPES, Configuration, IdElement, IdElements, Operation,
-    ProposedAction,
 };
 
 use crate::{
     Ledger, Settler, Submission, Unavailable,
     legacy::{self, LegacyElements, Migrations},
+    open_payments::build_proposal,
     submission::READ_WEIGHT,
 };
 
-/// How long a registration stays valid in a batch.
-const REGISTRATION_EXPIRY_MS: u64 = 600_000;
-
 /// What a process knows of registrations, and of the migrations that they need.
+#[derive(Default)]
 pub(crate) struct Registry {
-    pub unique_transaction_id: bool,
+    pub may_reuse_transaction_id: bool,
     pub legacy_elements: LegacyElements,
     pub migrations: Migrations,
-}
-
-impl Registry {
-    fn new(unique_transaction_id: bool) -> Self {
-        let (legacy_elements, migrations) = Default::default();
-        Self { unique_transaction_id, legacy_elements, migrations }
-    }
-}
-
-impl Default for Registry {
-    fn default() -> Self {
-        Self::new(true)
-    }
 }
 
 impl Settler {
     /// States whether the member never reuses a `TxId`, as is the default. Each is then a key of its
     /// payment, so that a copy with another `UETR` cannot pay.
-    pub fn with_unique_transaction_id(mut self, is_unique: bool) -> Self {
-        self.registry = Arc::new(Registry::new(is_unique));
-        self
-    }
-
-    /// Returns the member's registration.
-    pub async fn fetch_elements(&self) -> Result<IdElements, Unavailable> {
-        fetch_own_elements(&self.begin_submission()).await
+    pub fn with_unique_transaction_id(self, is_unique: bool) -> Self {
+        let registry = Registry { may_reuse_transaction_id: !is_unique, ..Registry::default() };
+        self.update_state(|state| state.registry = Arc::new(registry))
     }
 
     /// Registers `elements`, unless one of their types has another element. Returns the member's
     /// registration afterwards.
     pub async fn register_elements(&self, elements: IdElements) -> Result<IdElements, Unavailable> {
         let submission = self.begin_submission();
-        let current = fetch_own_elements(&submission).await?;
+        let current = submission.fetch_elements().await?;
         let merged = current.merge_missing(elements);
         if merged == current || merged != elements.merge_missing(current) {
             return Ok(current);
         }
         let client = submission.get_client();
         let time_ms = submission.run_read(READ_WEIGHT, || client.read_network_time_ms()).await?;
-        let action = ProposedAction {
-            reference: uuid::Uuid::now_v7().to_string(),
-            expires_at_ms: time_ms + REGISTRATION_EXPIRY_MS,
-            action: Action::Change(Operation::RegisterIdElements(merged)),
-            approvals: Vec::new(),
-        };
+        let action = Action::Change(Operation::RegisterIdElements(merged));
+        let action = build_proposal(uuid::Uuid::now_v7().to_string(), action, time_ms);
         let result = submission.run_until_deadline(client.submit_action(&action)).await;
         let Some(TransferResult::Certified(entry)) = result else { return Err(Unavailable) };
         // A concurrent registration may have been the first.
@@ -88,28 +63,22 @@ pub(crate) async fn fetch_element(
 ) -> Result<Option<IdElement>, Unavailable> {
     let element = find_element(submission, debtor, type_name).await?;
     if element == Some(IdElement::EndToEndId) && debtor == submission.get_member() {
-        legacy::wait_for_end_to_end_ids(submission, type_name).await?;
+        Box::pin(legacy::wait_for_end_to_end_ids(submission, type_name)).await?;
     }
     Ok(element)
 }
 
-/// Returns the refusal of a message whose type `type_name` has no registered element.
-pub(crate) fn reject_unregistered(type_name: &str) -> Rejection {
-    let detail = format!(
-        "no id element is registered for {type_name}; run `pelham register UETR` (or TxId), and send \
-         this again"
-    );
-    Rejection::new(Reason::MissingElement, detail)
-}
-
-pub(crate) async fn fetch_own_elements(submission: &Submission) -> Result<IdElements, Unavailable> {
-    let mut elements = IdElements::default();
-    for type_name in CREDIT_TRANSFER_TYPES {
-        let element = find_element(submission, submission.get_member(), type_name).await?;
-        elements =
-            elements.merge_missing(IdElements::from_fn(|x| element.filter(|_| x == type_name)));
+impl Submission {
+    /// Returns the member's registration.
+    pub async fn fetch_elements(&self) -> Result<IdElements, Unavailable> {
+        let mut elements = IdElements::default();
+        for type_name in CREDIT_TRANSFER_TYPES {
+            let element = find_element(self, self.get_member(), type_name).await?;
+            let own = IdElements::from_fn(|name| element.filter(|_| name == type_name));
+            elements = elements.merge_missing(own);
+        }
+        Ok(elements)
     }
-    Ok(elements)
 }
 
 async fn find_element(
@@ -127,7 +96,7 @@ async fn find_element(
     }
     // An absence counts only in a configuration that was the newest during this request.
     let read = || submission.get_client().fetch_recent_configuration(submission.get_age());
-    let configuration = submission.run_read(READ_WEIGHT, read).await?;
+    let configuration = Box::pin(submission.run_read(READ_WEIGHT, read)).await?;
     Ok(get_element(&configuration))
 }
 

@@ -1,22 +1,17 @@
 //! The incoming reservations that a process has streamed to its bank.
 //!
-//! The bank's answers then need no look-up. A reservation whose payload is unreadable is rejected at
-//! once, because the bank could credit nobody, and the debtor's funds would wait for the deadline.
+//! The bank's answers then need no look-up. A reservation whose payload is unreadable or withheld is
+//! rejected at once, because the bank could credit nobody, and the debtor's funds would wait for the deadline.
 
 use parking_lot::Mutex;
-use pelham_client::{
-    CertifiedEntry, PayloadResult, PaymentKey, RecentMap, StreamedTransfer, Transfer,
-};
+use pelham_client::{CertifiedEntry, PaymentKey, RecentMap, Transfer};
+use pelham_iso20022::Contradiction;
 use pelham_types::{Kind, ReasonCode};
 
-use crate::{Settler, open_payments::awaits_answer_of};
+use crate::{CheckedContent, PayloadError, Settler, open_payments::awaits_answer_of};
 
 /// Two seconds of the ledger's rated throughput.
 const MIN_RESERVATION_COUNT: usize = 60_000;
-/// The debtor has sent no valid payload.
-const BAD_ENCODING_REASON: ReasonCode = ReasonCode(*b"FF01");
-/// An error at the creditor's bank.
-const MISSING_KEY_REASON: ReasonCode = ReasonCode(*b"AB09");
 
 pub(crate) struct Reservations(Mutex<RecentMap<PaymentKey, CertifiedEntry>>);
 
@@ -34,25 +29,46 @@ impl Reservations {
 }
 
 impl Settler {
-    /// Remembers the reservations in `page` that await the member's answer, and rejects the unreadable
-    /// ones. A rejection that is lost leaves the payment to its deadline.
-    pub fn handle_streamed_transfers(&self, page: &[StreamedTransfer]) {
+    /// Remembers `entry` if it awaits the member's answer, or rejects it if its `content` has no payload.
+    /// A rejection that is lost leaves the payment to its deadline.
+    pub fn handle_streamed_entry(&self, entry: &CertifiedEntry, content: Option<&CheckedContent>) {
         let client = self.get_client();
-        for transfer in page.iter().filter(|x| awaits_answer_of(&x.entry, client.get_member())) {
-            let kind = transfer.entry.get_entry().instruction.kind;
-            let has_ended = || matches!(kind, Kind::Reservation { deadline_ms } if deadline_ms < client.get_time_ms());
-            let reason_code = match transfer.payload {
-                Some(PayloadResult::BadEncoding) => BAD_ENCODING_REASON,
-                Some(PayloadResult::MissingKey) => MISSING_KEY_REASON,
-                Some(PayloadResult::Available(_)) | None => {
-                    let (key, entry) = (transfer.entry.get_payment_key(), transfer.entry.clone());
-                    let _evicted = self.reservations.0.lock().insert_value(key, entry, 1);
-                    continue;
-                }
-            };
-            if !has_ended() {
-                client.try_submit(Transfer::new_answer(&transfer.entry, Some(reason_code))).ok();
-            }
+        if !awaits_answer_of(entry, client.get_member()) {
+            return;
         }
+        let Some(error) = content.and_then(|content| content.payload.as_ref().err()) else {
+            let key = entry.get_payment_key();
+            let _evicted = self.0.reservations.0.lock().insert_value(key, entry.clone(), 1);
+            return;
+        };
+        let has_ended = matches!(entry.get_entry().instruction.kind,
+            Kind::Reservation { deadline_ms } if deadline_ms < client.get_time_ms());
+        if !has_ended {
+            client.try_submit(Transfer::new_answer(entry, Some(select_reason(error)))).ok();
+        }
+    }
+}
+
+fn select_reason(error: &PayloadError) -> ReasonCode {
+    ReasonCode(*match error {
+        // An error at the creditor's bank.
+        PayloadError::Unreadable(error) if error.code == "missing_key" => b"AB09",
+        PayloadError::Contradiction(Contradiction::Amount) => b"AM09",
+        _ => b"FF01",
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_client::PayloadResult;
+
+    use super::*;
+
+    #[test]
+    fn only_a_lost_key_is_the_creditors_own_error() {
+        let select_code =
+            |payload: PayloadResult| select_reason(&payload.into_result().unwrap_err().into()).0;
+        let codes = [PayloadResult::BadEncoding, PayloadResult::MissingKey].map(select_code);
+        assert_eq!(codes, [*b"FF01", *b"AB09"]);
     }
 }

@@ -112,12 +112,10 @@ pub fn has_outcome(entry: &CertifiedEntry) -> bool {
 /// Returns what a user needs to know about any result but a new settlement.
 pub fn explain_result(result: &TransferResult, is_already_settled: bool) -> Option<String> {
     match get_status(result) {
-        Status::Settled { time_ms, .. } => is_already_settled.then(|| match result {
-            TransferResult::Certified(entry) if entry.is_content_unverified() => {
-                format!("{}; {LOST_KEY_DETAIL}", describe_repeat(time_ms))
-            }
-            _ => describe_repeat(time_ms),
-        }),
+        Status::Settled { time_ms, .. } => is_already_settled.then(|| describe_repeat(time_ms)),
+        Status::Pending if let TransferResult::Unverified(original) = result => {
+            Some(format!("{LOST_KEY_DETAIL}: {}", describe_entry(original)))
+        }
         Status::Delivered { .. } => None,
         Status::Open { .. } => Some(
             "not paid yet; the stream gets the final outcome, and so does this request if it is sent again".into(),
@@ -142,13 +140,14 @@ pub fn describe_record(id: TransferId) -> String {
     )
 }
 
-/// Returns the outcome's name, `conflict` or `unknown`.
+/// Returns the outcome's name, or that of a result without an outcome, such as `conflict`.
 pub fn get_result_name(result: &TransferResult) -> &'static str {
     match result {
         TransferResult::Certified(entry) | TransferResult::Open(entry) => {
             entry.get_entry().get_outcome_name()
         }
         TransferResult::Conflict(_) => "conflict",
+        TransferResult::Unverified(_) => "unverified",
         TransferResult::NoCreditorKey => "no_creditor_key",
         TransferResult::Unknown => "unknown",
     }
@@ -196,7 +195,7 @@ pub fn get_status(result: &TransferResult) -> Status {
             Reason::BlockedAccount,
             "the creditor's key is revoked; the id is unused, so submit it again once the key is replaced",
         )),
-        TransferResult::Unknown => Status::Pending,
+        TransferResult::Unverified(_) | TransferResult::Unknown => Status::Pending,
     }
 }
 
@@ -208,13 +207,16 @@ pub(crate) fn build_status(
 ) -> TransactionStatus {
     let status = TransactionStatus::new(references, Some(id), get_status(result));
     match result {
-        TransferResult::Certified(entry) | TransferResult::Open(entry) => TransactionStatus {
-            is_repeat: !entry.is_own(),
-            is_content_unverified: entry.is_content_unverified(),
-            ..status
-        },
-        TransferResult::Conflict(entry) => {
-            TransactionStatus { original: describe_original(entry), ..status }
+        TransferResult::Certified(entry) | TransferResult::Open(entry) => {
+            TransactionStatus { is_repeat: !entry.is_own(), ..status }
+        }
+        TransferResult::Conflict(entry) | TransferResult::Unverified(entry) => {
+            let is_content_unverified = matches!(result, TransferResult::Unverified(_));
+            TransactionStatus {
+                original: describe_original(entry),
+                is_content_unverified,
+                ..status
+            }
         }
         TransferResult::NoCreditorKey | TransferResult::Unknown => status,
     }

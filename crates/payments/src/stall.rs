@@ -10,48 +10,35 @@ use tokio::{task::unconstrained, time::timeout};
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub(crate) struct StallMonitor {
-    /// Each stalled submission holds a clone, which a cancellation drops too.
-    token: Arc<()>,
-    /// Each submission that waits for the client's window holds a clone.
-    queue_token: Arc<()>,
-}
+/// Counts the submissions in one kind of wait. Each holds a clone, which a cancellation drops too.
+#[derive(Clone, Default)]
+pub(crate) struct WaitCounter(Arc<()>);
 
-impl StallMonitor {
-    /// Fails while any submission is stalled.
-    pub fn check_stall(&self) -> Result<(), Overload> {
-        check_token(&self.token)
+impl WaitCounter {
+    /// Fails while there is any clone.
+    pub fn check_idle(&self) -> Result<(), Overload> {
+        (Arc::strong_count(&self.0) == 1).then_some(()).ok_or(Overload { retry_after: RETRY_AFTER })
     }
 
-    /// Fails while any submission waits for the client's window.
-    pub fn check_queue(&self) -> Result<(), Overload> {
-        check_token(&self.queue_token)
-    }
-
-    /// Awaits `sending`, which is queued unless it ends at once.
+    /// Awaits `sending`, which is counted unless it ends at once.
     pub async fn watch_sending<T>(&self, sending: impl Future<Output = T>) -> T {
         let mut sending = pin!(unconstrained(sending));
         if let Some(output) = (&mut sending).now_or_never() {
             return output;
         }
-        let _token = Arc::clone(&self.queue_token);
+        let _token = self.clone();
         sending.await
     }
 
-    /// Awaits `precondition`, which is stalled from [`STALL_TIMEOUT`] until it ends.
+    /// Awaits `precondition`, which is counted from [`STALL_TIMEOUT`] until it ends.
     pub async fn watch_precondition<T>(&self, precondition: impl Future<Output = T>) -> T {
         let mut precondition = pin!(precondition);
         if let Ok(output) = timeout(STALL_TIMEOUT, &mut precondition).await {
             return output;
         }
-        let _token = Arc::clone(&self.token);
+        let _token = self.clone();
         precondition.await
     }
-}
-
-fn check_token(token: &Arc<()>) -> Result<(), Overload> {
-    (Arc::strong_count(token) == 1).then_some(()).ok_or(Overload { retry_after: RETRY_AFTER })
 }
 
 #[cfg(test)]
@@ -62,10 +49,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_submission_is_stalled_only_between_the_timeout_and_its_end() {
-        let monitor = StallMonitor::default();
+        let monitor = WaitCounter::default();
         let probe_stall = async |delay| {
             sleep(delay).await;
-            monitor.check_stall().is_err()
+            monitor.check_idle().is_err()
         };
         let ((), is_stalled_before, is_stalled_during, is_stalled_after) = tokio::join!(
             monitor.watch_precondition(sleep(2 * STALL_TIMEOUT)),

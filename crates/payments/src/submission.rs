@@ -2,24 +2,28 @@
 
 use std::{
     collections::HashMap,
+    future::{pending, ready},
     mem::take,
+    pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
+use futures_lite::future::or;
 use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use pelham_client::{
     CertifiedEntry, Client, Cursor, Lookup, Overload, PendingTransfer, ReadError, ReadOptions,
-    Transfer, TransferContent, TransferResult,
+    SubmitError, Transfer, TransferContent, TransferResult,
 };
 use pelham_iso20022::IdElement;
-use pelham_types::{AccountId, Configuration, Header, Height, TransferId};
+use pelham_types::{AccountId, Configuration, Header, Height, Kind, TransferId};
 use tokio::{
     sync::{OnceCell, Semaphore},
+    task::coop::cooperative,
     time::{Instant, sleep, sleep_until},
 };
 use tokio_util::sync::CancellationToken;
@@ -29,10 +33,10 @@ use crate::{
     content_queue::ContentQueue,
     legacy,
     links::find_conflicting_payment,
-    open_payments::find_latest_entry,
+    open_payments::finish_open_payment,
     registration::{self, Registry},
     reservations::Reservations,
-    stall::StallMonitor,
+    stall::WaitCounter,
 };
 
 /// The most concurrent look-ups of the member's own ids in one submission. The client combines them.
@@ -52,35 +56,48 @@ type BlockIds = HashMap<u32, (AccountId, TransferId)>;
 
 /// Begins the submissions of one process. Clones share everything.
 #[derive(Clone)]
-pub struct Settler {
+pub struct Settler(pub(crate) Arc<SettlerState>);
+
+#[derive(Clone)]
+pub(crate) struct SettlerState {
     pub(crate) client: Client,
     heights: Arc<HeightTracker>,
     pub(crate) registry: Arc<Registry>,
     pub(crate) reservations: Arc<Reservations>,
-    stall_monitor: Arc<StallMonitor>,
-    terms: Terms,
+    /// The submissions that are stalled, and those that wait for the client's window.
+    stalled: Arc<WaitCounter>,
+    queued: Arc<WaitCounter>,
     timeout: Duration,
     /// The part of `timeout` that the process has spent before its first submission.
-    start_delay: Arc<Mutex<Duration>>,
+    start_delay: Option<Arc<Mutex<Duration>>>,
     /// Whether each submission is aborted from its start.
     is_aborted: bool,
-    cancellation: CancellationToken,
+    cancellation: Option<CancellationToken>,
 }
 
 /// The transfers and reads of one request or file. After its deadline or a cancellation it sends
 /// nothing, and every outstanding result is [`TransferResult::Unknown`].
 pub struct Submission {
-    settler: Settler,
+    settler: Arc<SettlerState>,
+    terms: Terms,
     started_at: Instant,
     deadline: Mutex<Instant>,
     /// Whether the input was checked against no recent configuration, so that nothing is sent or read.
     is_aborted: AtomicBool,
-    /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
-    read_permits: Semaphore,
+    /// Whether the next transfer is not sent, instead of waiting, if the client's window is full.
+    may_refuse: AtomicBool,
+    is_refused: AtomicBool,
     read_cost: AtomicU64,
     /// Held by the transfer that waits for the client. If all of a large message waited, no other
     /// request would be admitted until it was sent.
     sending_lock: tokio::sync::Mutex<()>,
+    /// Most submissions read nothing.
+    reads: OnceLock<Box<ReadState>>,
+}
+
+struct ReadState {
+    /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
+    permits: Semaphore,
     content_queue: ContentQueue,
     block_ids: Mutex<HashMap<Height, Arc<OnceCell<BlockIds>>>>,
     /// The newest header that was read. It is locked during such a read, which callers thus share.
@@ -90,76 +107,83 @@ pub struct Submission {
 impl Settler {
     /// Gives each submission `timeout` for its results.
     pub fn new(client: Client, timeout: Duration) -> Self {
-        Self {
+        Self(Arc::new(SettlerState {
             heights: Arc::new(HeightTracker::new(client.clone())),
             client,
             registry: Arc::default(),
             reservations: Arc::default(),
-            stall_monitor: Arc::default(),
-            terms: Terms::default(),
+            stalled: Arc::default(),
+            queued: Arc::default(),
             timeout,
-            start_delay: Arc::default(),
+            start_delay: None,
             is_aborted: false,
-            cancellation: CancellationToken::new(),
-        }
+            cancellation: Some(CancellationToken::new()),
+        }))
     }
 
-    /// Sets the options of all submissions.
-    pub fn with_terms(self, terms: Terms) -> Self {
-        Self { terms, ..self }
+    pub(crate) fn update_state(mut self, update: impl FnOnce(&mut SettlerState)) -> Self {
+        update(Arc::make_mut(&mut self.0));
+        self
+    }
+
+    /// Makes [`Self::cancel_submissions`] do nothing. Each wait then saves a lock that all threads share.
+    pub fn without_cancellation(self) -> Self {
+        self.update_state(|state| state.cancellation = None)
     }
 
     pub(crate) fn get_client(&self) -> &Client {
-        &self.client
+        &self.0.client
     }
 
     /// Shortens the timeout of the first submission by `delay`.
     pub fn with_start_delay(self, delay: Duration) -> Self {
-        Self { start_delay: Arc::new(delay.into()), ..self }
+        self.update_state(|state| state.start_delay = Some(Arc::new(delay.into())))
     }
 
     /// Makes every submission send nothing and give unknown results, for input that could not be
     /// checked against a recent configuration.
     pub fn with_aborted_submissions(self) -> Self {
-        Self { is_aborted: true, ..self }
+        self.update_state(|state| state.is_aborted = true)
     }
 
     /// Fails while a new submission would wait: for the client's window, or for a configuration or a
     /// migration for which another one has waited for two seconds.
     pub fn check_capacity(&self) -> Result<(), Overload> {
-        self.stall_monitor.check_stall().and_then(|()| self.client.check_capacity())
+        self.0.stalled.check_idle().and_then(|()| self.0.client.check_capacity())
     }
 
     /// Fails while a transfer waits for the client's window. Each submission has only one such
     /// transfer, so the window cannot tell how many follow, and a further batch would queue behind all.
     pub fn check_bulk_capacity(&self) -> Result<(), Overload> {
-        self.stall_monitor.check_queue()
+        self.0.queued.check_idle()
     }
 
     /// Returns the tracker, which also learns the heights of all results.
     pub fn get_heights(&self) -> &HeightTracker {
-        &self.heights
+        &self.0.heights
     }
 
     /// Ends all current and future submissions. What they have sent may still settle.
     pub fn cancel_submissions(&self) {
-        self.cancellation.cancel();
+        self.0.cancellation.iter().for_each(CancellationToken::cancel);
     }
 
     /// Starts the timeout.
     pub fn begin_submission(&self) -> Submission {
-        let (started_at, start_delay) = (Instant::now(), take(&mut *self.start_delay.lock()));
+        let (started_at, state) = (Instant::now(), &self.0);
+        let start_delay =
+            state.start_delay.as_ref().map_or(Duration::ZERO, |x| take(&mut *x.lock()));
         Submission {
-            settler: self.clone(),
+            settler: Arc::clone(state),
+            terms: Terms::default(),
             started_at,
-            deadline: (started_at + self.timeout.saturating_sub(start_delay)).into(),
-            is_aborted: self.is_aborted.into(),
-            read_permits: Semaphore::new(MAX_PENDING_LOOKUPS),
+            deadline: (started_at + state.timeout.saturating_sub(start_delay)).into(),
+            is_aborted: state.is_aborted.into(),
+            may_refuse: false.into(),
+            is_refused: false.into(),
             read_cost: AtomicU64::new(0),
             sending_lock: Default::default(),
-            content_queue: ContentQueue::default(),
-            block_ids: Mutex::default(),
-            recent_header: Default::default(),
+            reads: OnceLock::new(),
         }
     }
 }
@@ -167,13 +191,35 @@ impl Settler {
 impl Submission {
     /// Replaces the options.
     pub fn with_terms(mut self, terms: Terms) -> Self {
-        self.settler.terms = terms;
+        self.terms = terms;
         self
+    }
+
+    /// If `is_single_payment`, that payment does not wait for the client's window, but makes
+    /// [`Self::is_refused`] true. Waiting transfers take their turns one by one, which is too slow for thousands.
+    pub fn with_refusal(self, is_single_payment: bool) -> Self {
+        Self { may_refuse: is_single_payment.into(), ..self }
+    }
+
+    /// Returns whether nothing was sent, because the client's window was full.
+    pub fn is_refused(&self) -> bool {
+        self.is_refused.load(Ordering::Relaxed)
     }
 
     /// Returns the client, for reads.
     pub fn get_client(&self) -> &Client {
         &self.settler.client
+    }
+
+    fn get_reads(&self) -> &ReadState {
+        self.reads.get_or_init(|| {
+            Box::new(ReadState {
+                permits: Semaphore::new(MAX_PENDING_LOOKUPS),
+                content_queue: ContentQueue::default(),
+                block_ids: Mutex::default(),
+                recent_header: Default::default(),
+            })
+        })
     }
 
     pub(crate) fn get_registry(&self) -> &Registry {
@@ -208,23 +254,36 @@ impl Submission {
 
     /// Returns `None` at the deadline or on cancellation, unless `future` is ready. An aborted
     /// submission never polls it.
-    pub async fn run_until_deadline<T>(&self, future: impl Future<Output = T>) -> Option<T> {
-        if self.is_aborted() {
-            return None;
+    pub fn run_until_deadline<F: Future>(
+        &self,
+        future: F,
+    ) -> impl Future<Output = Option<F::Output>> {
+        // Unlike `select!` in an `async fn`, this stores `future` once, and creates the end only if it must wait.
+        let end = async {
+            Box::pin(self.wait_for_end()).await;
+            None
+        };
+        match self.is_aborted() {
+            true => ready(None).left_future(),
+            // It yields now and then, so that a long run of ready futures does not delay a cancellation.
+            false => cooperative(or(future.map(Some), end)).right_future(),
         }
-        // Yields now and then, so that a long run of ready futures does not delay a cancellation.
-        tokio::task::consume_budget().await;
-        let wait_for_deadline = async {
+    }
+
+    /// Waits for the deadline or a cancellation.
+    async fn wait_for_end(&self) {
+        let cancellation = async {
+            match &self.settler.cancellation {
+                Some(token) => Box::pin(token.cancelled()).await,
+                None => pending().await,
+            }
+        };
+        let deadline = async {
             while let Some(deadline) = self.get_future_deadline() {
                 sleep_until(deadline).await;
             }
         };
-        tokio::select! {
-            biased;
-            output = future => Some(output),
-            () = wait_for_deadline => None,
-            () = self.settler.cancellation.cancelled() => None,
-        }
+        or(deadline, cancellation).await;
     }
 
     fn get_future_deadline(&self) -> Option<Instant> {
@@ -234,7 +293,7 @@ impl Submission {
     /// Awaits `precondition`, which every submission needs. If that takes long,
     /// [`Settler::check_capacity`] fails.
     pub(crate) async fn watch_precondition<T>(&self, precondition: impl Future<Output = T>) -> T {
-        self.settler.stall_monitor.watch_precondition(precondition).await
+        self.settler.stalled.watch_precondition(precondition).await
     }
 
     /// Submits all of `transfers`, and returns their results in the same order.
@@ -247,17 +306,31 @@ impl Submission {
 
     /// Returns `None` if `transfer`, which must be well formed, was not sent.
     pub(crate) async fn start_transfer(&self, transfer: Transfer) -> Option<PendingTransfer> {
-        if self.settler.cancellation.is_cancelled() || self.get_future_deadline().is_none() {
+        if self.has_ended() {
             return None;
         }
         legacy::wait_for_migration(self).await.ok()?;
-        self.run_until_deadline(
-            self.settler
-                .stall_monitor
-                .watch_sending(self.get_client().submit(transfer.with_nonce())),
-        )
-        .await?
-        .ok()
+        let (client, transfer) = (self.get_client(), transfer.with_nonce());
+        if self.may_refuse.swap(false, Ordering::Relaxed) {
+            let result = client.try_submit(transfer);
+            self.is_refused
+                .store(matches!(result, Err(SubmitError::Overloaded)), Ordering::Relaxed);
+            return result.ok();
+        }
+        // An answer passes the transfers that wait. If it must wait too, new payments are refused.
+        let is_answer = matches!(transfer.kind, Kind::Accept { .. } | Kind::Reject { .. });
+        if is_answer && let Ok(pending) = client.try_submit(transfer.clone()) {
+            return Some(pending);
+        }
+        let _stall = is_answer.then(|| WaitCounter::clone(&self.settler.stalled));
+        let sending = pin!(client.submit(transfer));
+        self.run_until_deadline(self.settler.queued.watch_sending(sending)).await?.ok()
+    }
+
+    fn has_ended(&self) -> bool {
+        self.is_aborted()
+            || self.settler.cancellation.as_ref().is_some_and(CancellationToken::is_cancelled)
+            || self.get_future_deadline().is_none()
     }
 
     /// Waits for the result of [`Self::start_transfer`]. A conflict holds the other payment.
@@ -269,28 +342,17 @@ impl Submission {
     async fn wait_for_result(&self, pending: Option<PendingTransfer>) -> TransferResult {
         let Some(pending) = pending else { return TransferResult::Unknown };
         let result = self.run_until_deadline(tokio::task::unconstrained(pending)).await;
-        let result = self.finish_open_payment(result.unwrap_or(TransferResult::Unknown)).await;
+        let result = match result {
+            Some(result @ TransferResult::Open(_)) => {
+                Box::pin(finish_open_payment(self, result)).await
+            }
+            result => result.unwrap_or(TransferResult::Unknown),
+        };
         if let Some(entry) = result.get_entry() {
             self.settler.heights.record_header(entry.get_header());
             self.get_client().record_nonce_time(entry, self.started_at);
         }
         result
-    }
-
-    /// Replaces an open payment's result by its final one, if it has one or the terms wait for it. One
-    /// that is still open at the deadline stays so.
-    async fn finish_open_payment(&self, result: TransferResult) -> TransferResult {
-        let TransferResult::Open(first) = result else { return result };
-        let latest = match self.get_terms().waits_for(first.get_entry()) {
-            true => Box::pin(self.wait_for_completion(&first, 0)).await,
-            false if first.is_own() => Err(Unavailable),
-            false => match Box::pin(find_latest_entry(self, first.clone())).await {
-                // The payment may have ended long ago.
-                Err(Unavailable) => return TransferResult::Unknown,
-                latest => latest,
-            },
-        };
-        TransferResult::Certified(latest.unwrap_or(first)).separate_open()
     }
 
     /// Repeats a read that times out until the deadline. Boxes its future, so that a transaction that
@@ -300,18 +362,12 @@ impl Submission {
         weight: u32,
         start_read: impl Fn() -> F + Sync,
     ) -> Result<T, Unavailable> {
-        let _permit = self.read_permits.acquire_many(weight).await.map_err(|_| Unavailable)?;
+        let _permit =
+            self.get_reads().permits.acquire_many(weight).await.map_err(|_| Unavailable)?;
         self.read_cost.fetch_add(weight.into(), Ordering::Relaxed);
-        let read = async {
-            loop {
-                match start_read().await {
-                    Err(ReadError::Timeout { .. }) => {}
-                    result => return result,
-                }
-            }
-        };
+        let read = retry_timeouts(&start_read);
         self.run_until_deadline(read.boxed()).await.and_then(Result::ok).ok_or_else(|| {
-            self.read_permits.close();
+            self.get_reads().permits.close();
             Unavailable
         })
     }
@@ -332,7 +388,7 @@ impl Submission {
     }
 
     async fn poll_time(&self, time_ms: u64) -> Result<(), Unavailable> {
-        let mut known = self.recent_header.lock().await;
+        let mut known = self.get_reads().recent_header.lock().await;
         while known.is_none_or(|header| header.time_ms < time_ms) {
             if known.is_some() {
                 if self.started_at.elapsed() > START_TIMEOUT {
@@ -356,11 +412,11 @@ impl Ledger for Submission {
     }
 
     fn has_unique_transaction_id(&self) -> bool {
-        self.get_registry().unique_transaction_id
+        !self.get_registry().may_reuse_transaction_id
     }
 
     fn get_terms(&self) -> Terms {
-        self.settler.terms
+        self.terms
     }
 
     fn has_legacy_entries(&self) -> bool {
@@ -375,18 +431,19 @@ impl Ledger for Submission {
         registration::fetch_element(self, debtor, type_name).await
     }
 
-    async fn submit_transfer(&self, transfer: Transfer) -> TransferResult {
+    fn submit_transfer(&self, transfer: Transfer) -> impl Future<Output = TransferResult> + Send {
         // Boxed, so that a transaction is small while it waits for its certificate.
-        let guard = self.sending_lock.lock().await;
-        let pending = Box::pin(self.start_transfer(transfer)).await;
-        drop(guard);
-        self.wait_for_result(pending).await
+        let start = Box::pin(async {
+            let _guard = self.sending_lock.lock().await;
+            self.start_transfer(transfer).await
+        });
+        start.then(|pending| self.wait_for_result(pending))
     }
 
     async fn compare_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> TransferResult {
         let comparison = Box::pin(self.get_client().compare_entry(transfer, entry));
         let result = self.run_until_deadline(comparison).await;
-        self.finish_open_payment(result.unwrap_or(TransferResult::Unknown)).await
+        finish_open_payment(self, result.unwrap_or(TransferResult::Unknown)).await
     }
 
     async fn find_entry(
@@ -422,7 +479,8 @@ impl Ledger for Submission {
         {
             return Ok(None);
         }
-        let cell = Arc::clone(self.block_ids.lock().entry(location.height).or_default());
+        let cell =
+            Arc::clone(self.get_reads().block_ids.lock().entry(location.height).or_default());
         let ids = cell.get_or_try_init(|| self.read_block_ids(location.height)).await?;
         match ids.get(&location.position) {
             Some(&(debtor, id)) => self.find_entry(debtor, id, 0).await,
@@ -435,11 +493,11 @@ impl Ledger for Submission {
             let read = || self.get_client().get_contents(&entries, ReadOptions::default());
             self.run_read(READ_WEIGHT, read).await
         };
-        Box::pin(self.content_queue.read_content(entry, read_batch)).await
+        Box::pin(self.get_reads().content_queue.read_content(entry, read_batch)).await
     }
 
     async fn fetch_recent_header(&self) -> Result<Header, Unavailable> {
-        let mut known = self.recent_header.lock().await;
+        let mut known = self.get_reads().recent_header.lock().await;
         match *known {
             Some(header) => Ok(header),
             None => Ok(*known.insert(self.fetch_latest_header().await?)),
@@ -450,6 +508,18 @@ impl Ledger for Submission {
         match self.settler.heights.get_known_time_ms() < time_ms {
             true => Box::pin(self.poll_time(time_ms)).await,
             false => Ok(()),
+        }
+    }
+}
+
+/// Repeats a read until it ends other than by a timeout.
+pub(crate) async fn retry_timeouts<T, F: Future<Output = Result<T, ReadError>>>(
+    start_read: impl Fn() -> F,
+) -> Result<T, ReadError> {
+    loop {
+        match start_read().await {
+            Err(ReadError::Timeout { .. }) => {}
+            result => return result,
         }
     }
 }

@@ -9,7 +9,7 @@
 //! | [`Step::Combine`] | each recipient | the result of combining its values, or complaints |
 //!
 //! A complaint is the decryption key for one dealer. It lets the coordinator see that dealer's
-//! invalid value, and reveals nothing else. `docs/committee.md` has the security argument.
+//! invalid value, and reveals nothing else. `docs/internals/threshold-key.md` has the security argument.
 //!
 //! A key file can lose its new share after the resharing, so [`Step::CheckShare`] asks for it again
 //! just before the activation.

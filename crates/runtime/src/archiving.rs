@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 use pelham_archive::{
     ArchiveBackend, ArchiveOwner, ArchivedFileSystem, Archiver, ChunkImporter, MountCheck,
-    RemoteBackend, measure_hot_bytes, reserve_space,
+    RemoteBackend, measure_hot_bytes, measure_id_bytes, reserve_space,
 };
 use pelham_config::ValidatorConfig;
 use pelham_execution::{Store, StoreError, read_sealed_counts};
@@ -26,6 +26,8 @@ use serde::Serialize;
 use crate::{
     RuntimeError,
     backlog::{Backlog, BacklogWait},
+    inbox::Inbox,
+    process::spawn_thread,
 };
 
 /// A directory may grow by a quarter of its limit, and of the free space, between two steps.
@@ -66,6 +68,10 @@ pub(crate) struct StorageReport {
     pub lost_segment_count: u64,
     /// The local files that are damaged or missing, and whose data is not yet restored.
     pub damaged_file_count: usize,
+    /// The heights that are being checked or restored after damage or a loss.
+    pub damaged_height_count: u64,
+    /// The longest time between two reads of a height or an ID by the scrubber.
+    pub scan_period_seconds: u64,
     pub disk_free_bytes: u64,
     pub disk_size_bytes: u64,
 }
@@ -92,7 +98,10 @@ pub(crate) fn describe_damage(store: &Store) -> Option<String> {
     if store.damage.is_index_damaged() {
         return Some("the ID index is damaged; check the disk, and restart the validator".into());
     }
-    let name = store.damage.list_unrestored_files().into_iter().next()?;
+    let name = store.damage.list_unrestored_files().into_iter().next().or_else(|| {
+        (store.damage.has_heights() && store.archive.count_lost_segments() == 0)
+            .then(|| "a file or an object".into())
+    })?;
     Some(format!(
         "{name} is damaged or missing, and the validator is checking its history and restoring it \
          from its peers; check the disk, and replace no other disk"
@@ -175,6 +184,12 @@ impl ArchiveLoop {
         {
             tracing::warn!("the disk is nearly full, and no segment can move: {error}");
         }
+        if self.is_space_low()
+            && let Ok(id_bytes) = measure_id_bytes(&self.file_system)
+            && let Some(message) = describe_id_space(id_bytes, self.report.lock().disk_size_bytes)
+        {
+            tracing::error!("{message}");
+        }
     }
 
     fn move_segments_offline(
@@ -201,16 +216,20 @@ impl ArchiveLoop {
         is_space_low(report.disk_free_bytes, report.disk_size_bytes)
     }
 
-    /// Returns the loop that makes a catch-up wait while segments move off a nearly full disk, or
-    /// `None` without an archive. It needs its own thread, because a disk can fill during one move.
-    pub fn build_space_monitor(&self, store: Arc<Store>) -> Option<impl FnOnce() + use<>> {
+    /// Returns the loop that applies [`must_pause_catch_up`], or `None` without an archive. It needs
+    /// its own thread, because a disk can fill during one move.
+    fn build_space_monitor(&self, store: Arc<Store>) -> Option<impl FnOnce() + use<>> {
         let (directory, is_moving) = (self.directory.clone(), self.is_moving.clone());
+        let report = self.report.clone();
         let run_monitor = move || {
             loop {
                 let (free_bytes, size_bytes) =
                     measure_space(directory.as_deref()).unwrap_or((u64::MAX, 0));
                 let is_low = is_space_low(free_bytes, size_bytes);
-                store.archive.set_freeing_space(is_low && is_moving.load(Ordering::Relaxed));
+                let (is_moving, has_failed) =
+                    (is_moving.load(Ordering::Relaxed), report.lock().archive_error.is_some());
+                let must_pause = must_pause_catch_up(free_bytes, size_bytes, is_moving, has_failed);
+                store.archive.set_freeing_space(must_pause);
                 let interval = if is_low { Duration::ZERO } else { compute_fill_time(free_bytes) };
                 thread::sleep(interval.clamp(MIN_LOW_SPACE_STEP_INTERVAL, MAX_STEP_INTERVAL));
             }
@@ -218,7 +237,25 @@ impl ArchiveLoop {
         self.archiver.is_some().then_some(run_monitor)
     }
 
-    pub fn run(mut self, store: &Store) -> ! {
+    /// Starts the thread that moves segments, and the monitors of the free space and the generations.
+    pub fn start_threads(self, store: &Arc<Store>, inbox: &Arc<Inbox>) -> Result<(), RuntimeError> {
+        if let Some(run_monitor) = self.build_space_monitor(store.clone()) {
+            spawn_thread("space-monitor", inbox, move || {
+                run_monitor();
+                Ok(())
+            })?;
+        }
+        if let Some(run_monitor) = self.build_generation_monitor() {
+            spawn_thread("generations", inbox, move || {
+                run_monitor();
+                Ok(())
+            })?;
+        }
+        let store = store.clone();
+        spawn_thread("archive", inbox, move || self.run(&store)).map(drop)
+    }
+
+    fn run(mut self, store: &Store) -> ! {
         let (mut delay, mut unchecked_time) = (self.step_interval, CHECK_INTERVAL);
         let (mut wait, mut has_failed) = (BacklogWait::default(), false);
         loop {
@@ -297,7 +334,7 @@ impl ArchiveLoop {
 
     /// Returns the loop that restores the `generations/N` objects, or `None` without an archive. It
     /// needs its own thread, because segments must move even if a listing fails or never ends.
-    pub fn build_generation_monitor(&self) -> Option<impl FnOnce() + use<>> {
+    fn build_generation_monitor(&self) -> Option<impl FnOnce() + use<>> {
         let (archiver, report) = (Archiver::new(self.file_system.clone(), 0), self.report.clone());
         let run_monitor = move || {
             loop {
@@ -341,6 +378,29 @@ fn is_space_low(free_bytes: u64, size_bytes: u64) -> bool {
     free_bytes < LOW_SPACE_BYTES.min(size_bytes / 4)
 }
 
+/// Explains a nearly full disk of `size_bytes`, if `id_bytes` take a large part of it.
+fn describe_id_space(id_bytes: u64, size_bytes: u64) -> Option<String> {
+    (id_bytes > size_bytes / 4).then(|| {
+        format!(
+            "the disk is nearly full, and the transfer IDs take {id_bytes} of its {size_bytes} \
+             bytes; they never move to an archive, and max_hot_bytes does not limit them, so \
+             enlarge the disk"
+        )
+    })
+}
+
+/// A catch-up waits while segments move off a nearly full disk. After a failed move it may use three
+/// quarters of that space, because the quorum may need this validator before the archive returns.
+fn must_pause_catch_up(
+    free_bytes: u64,
+    size_bytes: u64,
+    is_moving: bool,
+    has_failed: bool,
+) -> bool {
+    (is_moving && is_space_low(free_bytes, size_bytes))
+        || (has_failed && is_space_low(free_bytes.saturating_mul(4), size_bytes))
+}
+
 /// Returns the time in which a fast disk writes a quarter of `size_bytes`.
 fn compute_fill_time(size_bytes: u64) -> Duration {
     Duration::from_millis(size_bytes / 4 / (FAST_DISK_BYTES_PER_SECOND / 1000))
@@ -361,6 +421,9 @@ pub(crate) fn import_archived_chunks(
     store: &Arc<Store>,
     sync: &SyncService,
 ) {
+    while !store.get_missing_heights().is_empty() {
+        thread::sleep(MIN_STEP_INTERVAL);
+    }
     let mut last_height = store.get_snapshot_height();
     let create_importer = |height| ChunkImporter::new(file_system.clone(), store.clone(), height);
     let mut importer = create_importer(last_height);
@@ -404,4 +467,29 @@ pub(crate) fn can_retry(error: &StoreError) -> bool {
             StorageError::Io { .. } | StorageError::DiskFull { .. } | StorageError::Poisoned { .. }
         )
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_disk_is_attributed_to_the_ids_only_if_they_take_over_a_quarter() {
+        assert_eq!(describe_id_space(400, 1600), None);
+        assert!(describe_id_space(401, 1600).unwrap().contains("take 401 of its 1600 bytes"));
+    }
+
+    #[test]
+    fn catch_up_pauses_before_it_fills_the_disk_unless_only_it_can_seal_segments() {
+        for (free_bytes, is_moving, has_failed, expected) in [
+            (400, true, false, false),
+            (399, true, false, true),
+            (100, false, true, false),
+            (99, false, true, true),
+            (1, false, false, false),
+        ] {
+            let must_pause = must_pause_catch_up(free_bytes, 1600, is_moving, has_failed);
+            assert_eq!(must_pause, expected, "free_bytes {free_bytes}");
+        }
+    }
 }

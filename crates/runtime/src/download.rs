@@ -1,4 +1,4 @@
-//! Drives the snapshot download and the backfill over the peers' service connections.
+//! Drives the snapshot download and the backfill over connections to the validators' service addresses.
 
 use std::{
     net::IpAddr,
@@ -6,30 +6,71 @@ use std::{
     time::{Duration, Instant},
 };
 
+use pelham_client::LedgerSource;
 use pelham_snapshot::{Download, DownloadStatus, OutgoingRequest, POLL_INTERVAL_US};
 use pelham_sync::ConnectionPool;
 use pelham_tls::Identity;
-use pelham_types::Network;
+use pelham_types::{
+    Network, ValidatorIndex,
+    peer_protocol::{PeerRequest, PeerResponse},
+};
 use tokio::{runtime::Handle, sync::watch};
 
 use crate::{RuntimeError, inbox::Inbox};
 
 /// Verifies and writes on the calling thread, while the service threads receive.
 pub(crate) struct DownloadDriver {
-    /// The peers' keys and addresses can change during a download.
-    pub networks: watch::Receiver<Arc<Network>>,
-    pub identity: Identity,
-    pub source_ip: Option<IpAddr>,
+    pub transport: Transport,
     pub runtime: Handle,
     pub inbox: Arc<Inbox>,
 }
 
-impl DownloadDriver {
-    fn create_pool(&self, networks: &mut watch::Receiver<Arc<Network>>) -> Arc<ConnectionPool> {
-        let network = networks.borrow_and_update().clone();
-        ConnectionPool::new(network, self.identity.clone(), self.source_ip).into()
+/// How a download authenticates.
+#[derive(Clone)]
+pub(crate) enum Transport {
+    /// As a validator. The peers' keys and addresses can change during a download.
+    Peer { networks: watch::Receiver<Arc<Network>>, identity: Identity, source_ip: Option<IpAddr> },
+    /// As a member, for an observer.
+    Client(Arc<LedgerSource>),
+}
+
+#[derive(Clone)]
+enum Connections {
+    Peer(Arc<ConnectionPool>),
+    Client(Arc<LedgerSource>),
+}
+
+impl Transport {
+    fn open_connections(&mut self) -> Connections {
+        match self {
+            Self::Peer { networks, identity, source_ip } => {
+                let network = networks.borrow_and_update().clone();
+                Connections::Peer(ConnectionPool::new(network, identity.clone(), *source_ip).into())
+            }
+            Self::Client(source) => Connections::Client(source.clone()),
+        }
     }
 
+    fn are_connections_outdated(&self) -> bool {
+        matches!(self, Self::Peer { networks, .. } if networks.has_changed().unwrap_or(false))
+    }
+}
+
+impl Connections {
+    async fn send_request(
+        &self,
+        peer: ValidatorIndex,
+        request: PeerRequest,
+        extend_timeout: impl Fn(),
+    ) -> PeerResponse {
+        match self {
+            Self::Peer(pool) => pool.send_extensible_request(peer, &request, extend_timeout).await,
+            Self::Client(source) => source.send_request(peer, request).await,
+        }
+    }
+}
+
+impl DownloadDriver {
     /// Returns once `download` has finished or the validator is stopping.
     pub fn run_download(
         &self,
@@ -39,18 +80,17 @@ impl DownloadDriver {
         let (sender, responses) = mpsc::channel();
         let started_at = Instant::now();
         let read_clock_us = move || started_at.elapsed().as_micros() as u64;
-        let mut networks = self.networks.clone();
-        let mut client = self.create_pool(&mut networks);
+        let mut transport = self.transport.clone();
+        let mut client = transport.open_connections();
         while !download.get_status().is_finished && !self.inbox.is_stop_requested() {
-            if networks.has_changed().unwrap_or(false) {
-                client = self.create_pool(&mut networks);
+            if transport.are_connections_outdated() {
+                client = transport.open_connections();
             }
             for OutgoingRequest { id, peer, request } in download.poll_requests(read_clock_us()) {
                 let (client, sender) = (client.clone(), sender.clone());
                 self.runtime.spawn(async move {
                     let send_event = |response| _ = sender.send((read_clock_us(), id, response));
-                    let response =
-                        client.send_extensible_request(peer, &request, || send_event(None));
+                    let response = client.send_request(peer, request, || send_event(None));
                     send_event(Some(response.await));
                 });
             }

@@ -8,7 +8,7 @@ use pelham_storage::StorageError;
 use pelham_tls::NetworkError;
 use pelham_validator::{NetworkRestartError, ValidatorError};
 
-/// Why a validator did not start, or stopped.
+/// Why a validator or an observer did not start, or stopped.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum RuntimeError {
@@ -36,7 +36,7 @@ pub enum RuntimeError {
     NetworkRestart(#[from] NetworkRestartError),
     #[error("--absent names validator {0}, which is not in the genesis")]
     UnknownAbsentValidator(pelham_types::ValidatorIndex),
-    #[error("cannot listen on status_address {address}: {cause}; set a free one in validator.toml")]
+    #[error("cannot listen on status_address {address}: {cause}; set a free one")]
     StatusAddress { address: std::net::SocketAddr, cause: io::Error },
     #[error("cannot start a thread or a signal handler: {0}; check the process's resource limits")]
     Resources(io::Error),
@@ -50,6 +50,15 @@ pub enum RuntimeError {
          validator, which recovers its share afterwards"
     )]
     NoShare,
+    #[error(transparent)]
+    Client(#[from] pelham_client::ReadError),
+    #[error("--directory holds files that no observer has written; choose an empty directory")]
+    NoObserverDirectory,
+    #[error(
+        "the certified block at height {height} has a bundle that its debtor did not sign, so more \
+         than f validators are faulty; tell the operators, and keep the data directory"
+    )]
+    ForgedBundle { height: pelham_types::Height },
     #[error("{} exists; choose a new directory", .0.display())]
     FileExists(std::path::PathBuf),
     #[error(transparent)]

@@ -11,6 +11,7 @@ use crate::listen_address::choose_listen_address;
 /// Returns the parameters of validator `own_index`, which is in `network`'s validator set.
 pub(crate) fn build_mesh_config(
     config: &ValidatorConfig,
+    timing: &TimingPolicy,
     network: &Network,
     own_index: ValidatorIndex,
     identity_key: &SigningKey,
@@ -24,9 +25,8 @@ pub(crate) fn build_mesh_config(
         .map(build_peer)
         .collect();
     let own_address = peers[usize::from(own_index)].as_ref().map_or("", |peer| &peer.address);
-    let timing = TimingPolicy::new(network.genesis.timing);
     MeshConfig {
-        endpoint: transport::build_endpoint_config(network.bounds, &timing, own_index),
+        endpoint: transport::build_endpoint_config(network.bounds, timing, own_index),
         wire_version: MESH_VERSION,
         network_id: network.id.0,
         key_seed: identity_key.to_bytes().into(),

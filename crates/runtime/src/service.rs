@@ -13,7 +13,7 @@ use pelham_types::{AccountId, Configuration, OPERATOR, ValidatorIndex};
 
 use crate::{
     committee::{CommitteeServer, LocalMember, Role},
-    status::SharedStatus,
+    status::{SharedStatus, start_service_probes},
 };
 
 /// Who has authenticated.
@@ -25,6 +25,7 @@ enum Caller {
 
 pub(crate) struct Service {
     listener: Listener,
+    identity: Identity,
     membership: Arc<Membership>,
     committee_server: Arc<CommitteeServer>,
 }
@@ -37,6 +38,7 @@ impl Service {
     ) -> Result<Self, NetworkError> {
         Ok(Self {
             listener: Listener::bind(address, identity, Vec::new()).await?,
+            identity: identity.clone(),
             membership: member.membership.clone(),
             committee_server: member.server.clone(),
         })
@@ -47,13 +49,14 @@ impl Service {
     }
 
     /// Serves each connection in its own task. The listener bounds their number, and allows the
-    /// keys that the ledger's configuration lists as current.
+    /// keys that the ledger's configuration lists as current. It also probes the peers' listeners.
     pub async fn serve_connections(
         mut self,
         sync: Arc<SyncService>,
         gateway: Arc<Gateway>,
         status: Arc<SharedStatus>,
     ) {
+        start_service_probes(&status, &self.identity, Some(self.get_local_ip()));
         let (mut configurations, mut callers) = (gateway.watch_configuration(), Vec::new());
         let mut networks = self.membership.watch_network();
         configurations.mark_changed();
@@ -111,9 +114,17 @@ impl Service {
             (network.epoch.validator_set.iter_validators()).map(|(index, validator_info)| {
                 (Caller::Validator(index), validator_info.validator_key.0)
             });
-        let clients = (configuration.iter_keys())
-            .filter(|(_, record)| record.revoked_height.is_none())
-            .map(|(owner, record)| (Caller::Client(owner), record.key.0));
+        let clients =
+            iter_client_keys(configuration).map(|(owner, key)| (Caller::Client(owner), key));
         validators.chain(clients).unzip()
     }
+}
+
+/// Iterates over the keys that may connect as clients, each with its account.
+pub(crate) fn iter_client_keys(
+    configuration: &Configuration,
+) -> impl Iterator<Item = (AccountId, PublicKey)> {
+    (configuration.iter_keys())
+        .filter(|(_, record)| record.revoked_height.is_none())
+        .map(|(owner, record)| (owner, record.key.0))
 }

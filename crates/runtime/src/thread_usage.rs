@@ -1,4 +1,4 @@
-//! Reads the scheduler's statistics of the frame thread, from which the tick follows.
+//! Reads the scheduler's statistics of the frame thread, from which the step interval follows.
 
 use std::{fs::File, os::unix::fs::FileExt};
 
@@ -17,7 +17,7 @@ pub(crate) struct ThreadUsageReader {
 impl ThreadUsageReader {
     pub fn open() -> Self {
         let file = File::open(STATISTICS_PATH).inspect_err(|error| {
-            tracing::warn!(%error, "cannot read {STATISTICS_PATH}; the tick follows the peers' CPUs");
+            tracing::warn!(%error, "cannot read {STATISTICS_PATH}; the step interval follows the peers' CPUs");
         });
         Self { file: file.ok(), next_read_us: 0 }
     }

@@ -71,21 +71,51 @@ impl DirectoryView {
     }
 }
 
-/// Reads the entries of a CSV file with a header. The error names the line.
+/// Reads the entries of a CSV file, whose first line is its header. The error names the line.
 pub fn read_entries(
     configuration: &Configuration,
     input: impl io::Read,
 ) -> Result<Vec<DirectoryEntry>, String> {
-    let rows = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(input).into_deserialize();
-    let parse_row = |(number, row): (u64, csv::Result<CsvRow>)| {
-        let entry = row.map_err(|error| error.to_string())?.into_entry(configuration);
-        entry.map_err(|error| format!("row {number}: {error}"))
+    let text =
+        io::read_to_string(input).map_err(|x| format!("{x}; save the file as \"CSV UTF-8\""))?;
+    // No column name has a delimiter.
+    let delimiter = text.bytes().find(|byte| b",;\t|".contains(byte)).unwrap_or(b',');
+    let mut builder = csv::ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
+    let records = builder.from_reader(text.as_bytes()).into_records();
+    let mut records = records.collect::<Result<Vec<_>, _>>().map_err(|error| error.to_string())?;
+    records.retain(|record| record.iter().any(|field| !field.is_empty()));
+    let Some((header, rows @ [_, ..])) = records.split_first() else {
+        return Err("the file has no entry below a header".into());
     };
-    (1..).zip(rows).map(parse_row).collect()
+    let parse_row = |row: &csv::StringRecord| {
+        let entry = CsvRow::parse(header, row).and_then(|row| row.into_entry(configuration));
+        entry.map_err(|error| format!("line {}: {error}", row.position().map_or(0, |x| x.line())))
+    };
+    rows.iter().map(parse_row).collect()
 }
 
 impl CsvRow {
+    /// Ignores the letter case of `header`, and the empty fields that have no name.
+    fn parse(header: &csv::StringRecord, row: &csv::StringRecord) -> Result<Self, String> {
+        let (field_count, column_count) = (row.len(), header.len());
+        if field_count != column_count {
+            return Err(format!(
+                "the row has {field_count} fields, but the header has {column_count}; put a value that \
+                 contains the delimiter in double quotes"
+            ));
+        }
+        let cells = header.iter().map(str::to_lowercase).zip(row);
+        let (names, values): (Vec<_>, Vec<_>) =
+            cells.filter(|(name, value)| !name.is_empty() || !value.is_empty()).unzip();
+        let values = csv::StringRecord::from(values);
+        values.deserialize(Some(&names.into())).map_err(|error| error.to_string())
+    }
+
     fn into_entry(self, configuration: &Configuration) -> Result<DirectoryEntry, String> {
+        if !self.identifier.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(format!("{:?} is no BIC, clearing id or SYSTEM/ID", self.identifier));
+        }
         let parse_optional_date = |text: Option<String>| {
             let parse = |text: String| {
                 parse_date(&text).ok_or(format!("{text:?} is no date such as 2027-01-04"))
@@ -125,6 +155,42 @@ impl fmt::Display for DirectoryView {
             })?;
             writeln!(formatter)?;
         }
-        write!(formatter, "{} entries", self.participants.len())
+        write!(formatter, "entries: {}", self.participants.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::{FaultBounds, development::DevelopmentNetwork};
+
+    use super::*;
+
+    #[test]
+    fn every_way_of_saving_gives_the_same_entries_or_names_the_line() {
+        let bounds = FaultBounds::from_validator_count(4).unwrap();
+        let genesis = DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis;
+        let configuration = Configuration::from_genesis(&genesis);
+        let read_text = |text: &str| read_entries(&configuration, text.as_bytes());
+        let plain = "identifier,name,member,payment_limits\nCREDZZ00,Harbor,1,\"EUR 2.00;USD 3\"\n";
+        let expected = read_text(plain).unwrap();
+        assert_eq!(expected[0].payment_limits.len(), 2);
+        for variant in [
+            format!("\u{feff}{}", plain.replace('\n', "\r\n")),
+            plain.replace(',', ";"),
+            plain.replace(',', "\t"),
+            plain.replace('\n', ",\n"),
+            plain.replace('\n', "\n,,,\n  \n").replace("identifier", "Identifier"),
+        ] {
+            assert_eq!(read_text(&variant).as_ref(), Ok(&expected), "{variant}");
+        }
+        for (variant, error) in [
+            (plain.replace(',', ";").replace('"', ""), "line 2: the row has 5 fields"),
+            (plain.replace("payment_limits", "limits"), "unknown field `limits`"),
+            (plain.replace("payment_limits", ""), "unknown field ``"),
+            (plain.replace("CREDZZ00", "CRED\u{a0}ZZ00"), "line 2: \"CRED"),
+            (String::new(), "no entry"),
+        ] {
+            assert!(read_text(&variant).unwrap_err().contains(error), "{variant}");
+        }
     }
 }

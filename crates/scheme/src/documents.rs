@@ -1,7 +1,8 @@
 //! The ISO 20022 messages that tell either party of one streamed entry.
 
-use pelham_client::{CertifiedEntry, TransferContent, TransferResult};
+use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
+    BankReferences,
     camt053::{Booking, write_notification},
     format_ledger_reference,
     pacs002::{Status, StatusReport, TransactionStatus},
@@ -23,16 +24,16 @@ pub struct Documents {
 }
 
 impl Documents {
-    /// Returns the messages for `member` about `entry`, whose payment has `content`.
+    /// Returns the messages for `member` about `entry`, whose payment has `references`.
     pub fn new(
         (configuration, member): (&Configuration, AccountId),
         entry: &CertifiedEntry,
-        content: &TransferContent,
+        references: &BankReferences,
     ) -> Self {
         if entry.get_entry().get_role() != Role::Payment {
             return Self::default();
         }
-        let booking = build_booking(configuration, entry, Some(content));
+        let booking = build_booking(configuration, entry, references.clone());
         let mut notification = Vec::new();
         let is_notified = entry.get_outcome() == Outcome::Settled
             && write_notification(&mut notification, (configuration, member), &booking).is_ok();

@@ -98,8 +98,24 @@ impl fmt::Display for EntryDetails {
         let fields = serde_json::to_value(self).map_err(|_| fmt::Error)?;
         let mut fields = fields.as_object().into_iter().flatten().filter(|x| x.0 != "event");
         fields.try_for_each(|(name, value)| {
-            let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-            write!(formatter, ", {} {text}", name.replace('_', " "))
+            // A control is an object whose only field has its name.
+            let inner = value.as_object().and_then(|fields| fields.iter().next());
+            let (name, value) = inner.unwrap_or((name, value));
+            write!(formatter, ", {}", format_field(name, value))
         })
     }
+}
+
+/// Returns `name` and `value` as words, such as `freeze (is frozen true)`.
+fn format_field(name: &str, value: &serde_json::Value) -> String {
+    let text = match value {
+        serde_json::Value::String(text) => text.clone(),
+        serde_json::Value::Null => "none".into(),
+        serde_json::Value::Object(fields) => {
+            let fields = fields.iter().map(|(name, value)| format_field(name, value));
+            format!("({})", Vec::from_iter(fields).join(", "))
+        }
+        _ => value.to_string(),
+    };
+    format!("{} {text}", name.replace('_', " "))
 }

@@ -1,126 +1,98 @@
-//! Downloads the headers, certificates, blocks and batches of old heights, oldest first.
+//! Downloads the headers, certificates, blocks and batches of the heights that a store lacks,
+//! because they precede its snapshot or are damaged.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
-use pelham_execution::{BackfillWriter, BlockSink, Store, StoreError};
-use pelham_types::peer_protocol::{PeerRequest, PeerResponse};
+use pelham_execution::{HistoryFetcher, Store, StoreError};
+use pelham_types::peer_protocol::PeerResponse;
 
-use crate::{
-    Download, DownloadSetup, DownloadStatus, OutgoingRequest,
-    requests::{Requests, Verdict},
-    span::Span,
-};
+use crate::{Download, DownloadSetup, DownloadStatus, OutgoingRequest, SpanQueue};
 
-const SPAN_HEIGHT_COUNT: u64 = 16;
-/// The most spans that are fetched at a time.
-const MAX_SPAN_COUNT: usize = 32;
-/// While the spans hold this much, only the first gets requests.
-const MAX_BUFFERED_BYTES: usize = 64 << 20;
-/// After this long without a block, the written ones become readable.
+/// After this long without a block, the written ones become readable, and the own files are tried again.
 const STALL_TIMEOUT_US: u64 = 2_000_000;
+/// After this long without a useful response, later missing heights go first.
+const SKIP_TIMEOUT_US: u64 = 30_000_000;
 
-/// Fetches several spans at once, and writes their blocks in order.
-pub struct Backfill<Sink = BackfillWriter> {
-    setup: DownloadSetup,
-    writer: Sink,
-    spans: VecDeque<Span>,
-    requests: Requests<PeerRequest>,
+/// Fetches several spans at once, and gives their blocks to the store's fetcher in order.
+pub struct Backfill {
+    fetcher: HistoryFetcher,
+    spans: SpanQueue,
     polled_at_us: u64,
     written_at_us: u64,
+    progressed_at_us: u64,
 }
 
 impl Backfill {
     /// Returns `None` if `store` has no missing heights.
     pub fn start(setup: DownloadSetup, store: &Arc<Store>) -> Result<Option<Self>, StoreError> {
-        Ok(store.take_backfill_writer()?.map(|writer| {
-            tracing::info!(heights = ?writer.get_remaining_heights(), "backfilling the history");
-            Self::new(setup, writer)
-        }))
-    }
-}
-
-impl<Sink: BlockSink> Backfill<Sink> {
-    /// Starts a download of the remaining heights of `writer`.
-    pub fn new(setup: DownloadSetup, writer: Sink) -> Self {
-        let requests = Requests::new(&setup);
-        Self { setup, writer, spans: VecDeque::new(), requests, polled_at_us: 0, written_at_us: 0 }
+        let Some(fetcher) = HistoryFetcher::start(store)? else { return Ok(None) };
+        tracing::info!("backfilling the history's missing or damaged heights");
+        let spans = SpanQueue::new(setup, 0);
+        let mut backfill =
+            Self { fetcher, spans, polled_at_us: 0, written_at_us: 0, progressed_at_us: 0 };
+        backfill.write_data().map(|_| Some(backfill))
     }
 
-    /// Ends the download.
-    pub fn into_writer(self) -> Sink {
-        self.writer
+    fn restart_spans(&mut self) {
+        self.spans.restart_at(self.fetcher.get_download_heights().start);
     }
 
-    fn add_spans(&mut self) {
-        let remaining = self.writer.get_remaining_heights();
-        let mut start = self.spans.back().map_or(remaining.start, |span| span.heights.end);
-        while self.spans.len() < MAX_SPAN_COUNT && start < remaining.end {
-            let end = remaining.end.min(start + SPAN_HEIGHT_COUNT);
-            self.spans.push_back(Span::new(start..end));
-            start = end;
+    fn handle_stall(&mut self) -> Result<(), StoreError> {
+        self.written_at_us = self.polled_at_us;
+        self.fetcher.publish_copies()?;
+        let is_skip_due = self.polled_at_us >= self.progressed_at_us + SKIP_TIMEOUT_US;
+        // A lost object may have returned, whose heights no peer has.
+        if self.fetcher.process_local_height()? || (is_skip_due && self.fetcher.skip_download()?) {
+            self.restart_spans();
         }
+        Ok(())
     }
 }
 
-impl<Sink: BlockSink> Download for Backfill<Sink> {
+impl Download for Backfill {
     fn handle_response(&mut self, now_us: u64, id: u64, response: PeerResponse) {
-        let Some(request) = self.requests.take_request(id) else { return };
-        let is_waiting = |span: &&mut Span| span.build_request().as_ref() == Some(&request.subject);
-        let Some(span) = self.spans.iter_mut().find(is_waiting) else { return };
-        let verdict = match (&request.subject, response) {
-            (PeerRequest::Headers(_), PeerResponse::Headers(headers)) => {
-                span.add_headers(&self.setup, request.peer, headers)
-            }
-            (PeerRequest::Bodies { .. }, PeerResponse::Bodies(bodies)) => {
-                span.add_bodies(&self.setup, bodies)
-            }
-            _ => Verdict::Empty,
-        };
-        self.requests.record_verdict(now_us, &request, verdict);
+        if self.spans.handle_response(now_us, id, response) {
+            self.progressed_at_us = now_us;
+        }
     }
 
     fn extend_timeout(&mut self, now_us: u64, id: u64) {
-        self.requests.extend_timeout(now_us, id);
+        self.spans.extend_timeout(now_us, id);
     }
 
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest> {
         self.polled_at_us = now_us;
-        self.requests.expire_requests(now_us);
-        self.add_spans();
-        let buffered_bytes: usize = self.spans.iter().map(|span| span.buffered_bytes).sum();
-        let span_count = if buffered_bytes < MAX_BUFFERED_BYTES { MAX_SPAN_COUNT } else { 1 };
-        for span in self.spans.iter().take(span_count) {
-            if let Some(request) = span.build_request() {
-                self.requests.start_request(now_us, request.clone(), span.excluded_peers, request);
-            }
-        }
-        std::mem::take(&mut self.requests.outgoing)
+        self.spans.poll_requests(now_us, self.fetcher.get_download_heights().end)
     }
 
     fn write_data(&mut self) -> Result<bool, StoreError> {
-        let Some(block) = self.spans.front_mut().and_then(Span::pop_block) else {
-            if self.polled_at_us >= self.written_at_us + STALL_TIMEOUT_US {
-                self.writer.publish_blocks()?;
-            }
+        if self.fetcher.is_finished() {
             return Ok(false);
-        };
-        self.written_at_us = self.polled_at_us;
-        let height = block.header.height;
-        self.spans.pop_front_if(|span| span.heights.end == height + 1);
-        self.writer.append_block(block)?;
-        if self.get_status().is_finished {
-            tracing::info!(height, "backfilled the history");
         }
+        if self.fetcher.get_download_heights().is_empty() {
+            self.fetcher.process_local_height()?;
+            self.restart_spans();
+        } else if let Some(block) = self.spans.pop_block() {
+            self.fetcher.append_block(block)?;
+            if self.fetcher.get_download_heights().is_empty() {
+                self.restart_spans();
+            }
+        } else if self.polled_at_us >= self.written_at_us + STALL_TIMEOUT_US {
+            return self.handle_stall().map(|()| false);
+        } else {
+            return Ok(false);
+        }
+        (self.written_at_us, self.progressed_at_us) = (self.polled_at_us, self.polled_at_us);
         Ok(true)
     }
 
     fn get_status(&self) -> DownloadStatus {
-        let remaining = self.writer.get_remaining_heights();
+        let heights = self.fetcher.get_download_heights();
         DownloadStatus {
-            stored_count: remaining.start - 1,
-            total_count: Some(remaining.end - 1),
-            faulty_peers: self.requests.faulty_peers,
-            is_finished: remaining.is_empty(),
+            stored_count: self.fetcher.executed_count,
+            total_count: Some(self.fetcher.executed_count + heights.end - heights.start),
+            faulty_peers: self.spans.get_faulty_peers(),
+            is_finished: self.fetcher.is_finished(),
         }
     }
 }

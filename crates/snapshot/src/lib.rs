@@ -2,7 +2,8 @@
 //!
 //! 1. [`SnapshotDownload`] runs before the validator does, and writes a checkpoint at a recent
 //!    certified height. The validator then recovers like any other that has lost its log.
-//! 2. [`Backfill`] runs beside the validator, and writes the history below that height.
+//! 2. [`Backfill`] runs beside the validator, and writes the history below that height. It also
+//!    replaces damaged heights.
 //!
 //! Both trust only certificates. They are state machines without sockets, threads or a clock, which
 //! the runtime and the simulator drive through [`Download`].
@@ -15,6 +16,7 @@ mod id_links;
 mod requests;
 mod snapshot;
 mod span;
+mod span_queue;
 
 use std::sync::Arc;
 
@@ -25,7 +27,7 @@ use pelham_types::{
     peer_protocol::{PeerRequest, PeerResponse},
 };
 
-pub use self::{backfill::Backfill, snapshot::SnapshotDownload};
+pub use self::{backfill::Backfill, snapshot::SnapshotDownload, span_queue::SpanQueue};
 
 /// The longest time between two calls of [`Download::poll_requests`].
 pub const POLL_INTERVAL_US: u64 = 20_000;
@@ -37,8 +39,8 @@ pub struct DownloadSetup {
     pub network: Arc<Network>,
     /// The downloading validator.
     pub own_index: ValidatorIndex,
-    /// Verifies certificates.
-    pub cryptography: Arc<dyn Cryptography>,
+    /// Verifies certificates in place of the network's committee key.
+    pub cryptography: Option<Arc<dyn Cryptography>>,
     /// Orders the peers that are equally fast.
     pub seed: u64,
 }
@@ -68,7 +70,7 @@ pub struct DownloadStatus {
 }
 
 /// A download from the peers. After an error it must be dropped.
-pub trait Download: Send {
+pub trait Download {
     /// Verifies a response that arrived at `now_us`. A request may also get none.
     fn handle_response(&mut self, now_us: u64, id: u64, response: PeerResponse);
 
@@ -96,6 +98,10 @@ impl DownloadSetup {
     }
 
     fn verify_certificate(&self, header: &Header, certificate: &Certificate) -> bool {
-        self.cryptography.verify_certificate(&header.compute_digest(&self.network.id), certificate)
+        let digest = header.compute_digest(&self.network.id);
+        match &self.cryptography {
+            Some(cryptography) => cryptography.verify_certificate(&digest, certificate),
+            None => self.network.committee.verify_certificate(&digest, certificate),
+        }
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use pelham_execution::{
-    AuditError, HistoryRestorer, RepairedBatch, Store, StoreConfig, StoreError,
+    AuditError, RepairedBatch, Store, StoreConfig, StoreError,
     testing::{EUR, TestChain, TestValidator, audit_directory},
 };
 use pelham_faultfs::MemoryFileSystem;
@@ -58,7 +58,7 @@ impl Fixture {
             source.run_task(chain.certify_height(height)).unwrap();
         }
         let cryptography = ValidatorCryptography::new(network.clone(), keys).unwrap().unwrap();
-        let cryptography = Arc::new(cryptography);
+        let cryptography = Some(Arc::new(cryptography) as _);
         let setup = DownloadSetup { network, own_index: OWN_INDEX, cryptography, seed: 0 };
         Self { chain, source, setup, forgery: |_| () }
     }
@@ -144,7 +144,7 @@ impl Fixture {
             let (_, bundles) = batches.find(|x| x.0.id == batch.bundles[0].address.batch).unwrap();
             let chunks =
                 bundles.iter().map(|x| Some(x.chunks.get_validator_chunk(OWN_INDEX))).collect();
-            let repaired = RepairedBatch { sequence: batch.sequence, chunks };
+            let repaired = RepairedBatch { height: batch.height, sequence: batch.sequence, chunks };
             store.get_chunk_repair().write_repaired_chunks(&[repaired]).unwrap();
         }
     }
@@ -452,7 +452,7 @@ fn the_highest_snapshot_is_loaded_although_stalled_peers_answer_first_and_one_is
 }
 
 #[test]
-fn stalled_restoring_pass_serves_the_heights_that_it_has_written_and_resumes_after_a_power_loss() {
+fn stalled_restoration_serves_the_heights_that_it_has_written_and_resumes_after_a_power_loss() {
     const LAST_SERVED_HEIGHT: Height = 32;
     const NAME: &str = "store.history.records";
     let (fixture, disk) = (Fixture::new(200), MemoryFileSystem::new(1));
@@ -474,9 +474,8 @@ fn stalled_restoring_pass_serves_the_heights_that_it_has_written_and_resumes_aft
     let mut peer = open_validator(&MemoryFileSystem::new(2), &fixture.chain).unwrap();
     peer.execute_heights(&fixture.chain, 1..=LAST_SERVED_HEIGHT, true).unwrap();
     peer.run_task(fixture.chain.certify_height(LAST_SERVED_HEIGHT)).unwrap();
-    let mut restorer = HistoryRestorer::start(&validator.store).unwrap().unwrap();
-    assert!(!restorer.process_local_height().unwrap());
-    let mut download = Backfill::new(fixture.setup.clone(), restorer);
+    validator.scrub_store();
+    let mut download = Backfill::start(fixture.setup.clone(), &validator.store).unwrap().unwrap();
     for now_us in (0..60_000_000).step_by(POLL_INTERVAL_US as usize) {
         for OutgoingRequest { id, request, .. } in download.poll_requests(now_us) {
             download.handle_response(now_us, id, peer.store.handle_peer_request(&request));

@@ -10,7 +10,7 @@ use pelham_client::{
 };
 use pelham_iso20022::camt053::{Booking, Totals};
 use pelham_payments::{
-    build_booking,
+    CheckedContent, build_booking,
     spool::{Spool, SpoolWriter},
 };
 use pelham_types::{CurrencyCode, Height, client_protocol::Cursor};
@@ -132,7 +132,7 @@ impl BookingWriter<'_> {
         }
         let key = entry.get_payment_key();
         if !entry.get_outcome().is_final() {
-            self.open_payments.insert_value(key, entry.clone(), 1);
+            drop(self.open_payments.insert_value(key, entry.clone(), 1));
         } else if entry.lacks_first_entry()
             && let Some(first) = self.open_payments.remove_value(&key)
         {
@@ -195,6 +195,9 @@ async fn read_bookings(
     }
     let unreadable = contents.iter().filter(|x| x.payload == PayloadResult::MissingKey);
     let configuration = client.get_configuration();
-    let build = |(index, entry)| build_booking(&configuration, entry, contents.get(index));
+    let build = |(index, entry)| {
+        let content = contents.get(index).map(|x| CheckedContent::new(&configuration, entry, x));
+        build_booking(&configuration, entry, content.map(|x| x.references).unwrap_or_default())
+    };
     Ok((entries.iter().enumerate().map(build).collect(), unreadable.count() as u64))
 }

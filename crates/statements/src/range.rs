@@ -254,6 +254,7 @@ mod tests {
                 digest,
                 accounts_root: digest,
                 activity_root: digest,
+                bucket_digests: Vec::new(),
                 time_decrease_heights,
                 is_time_reset_pending,
             };

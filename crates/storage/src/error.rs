@@ -40,7 +40,10 @@ pub enum StorageError {
         directory: PathBuf,
     },
     /// The disk or the quota is exhausted.
-    #[error("the disk is full, so {file} cannot be written; free disk space and restart")]
+    #[error(
+        "the disk is full, so {file} cannot be written; enlarge it or free space outside the data \
+         directory, and restart"
+    )]
     DiskFull {
         /// The name of the file.
         file: String,
@@ -103,6 +106,11 @@ impl StorageError {
     /// Returns whether a file or an archive object is damaged, so that a retry cannot succeed.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged { .. } | Self::Archive(ArchiveFailure::Damaged { .. }))
+    }
+
+    /// Returns whether the data of a read is lost: it is damage, or the disk cannot read a sector.
+    pub fn is_data_loss(&self) -> bool {
+        self.is_damage() || self.get_unreadable_file().is_some()
     }
 
     /// Returns the local file that a read has found damaged, missing or on an unreadable sector.

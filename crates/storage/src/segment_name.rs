@@ -44,14 +44,19 @@ impl Series {
         Self { name: name.into(), first_file_name: name.into() }
     }
 
-    /// Returns whether `file_name` is the name of some series' format file.
+    /// Returns whether `file_name` is the name of some series' format file, or of its copy.
     pub fn is_format_name(file_name: &str) -> bool {
-        file_name.ends_with(&get_format_name(""))
+        file_name.strip_suffix(".copy").unwrap_or(file_name).ends_with(&get_format_name(""))
     }
 
     /// Returns the name of the series' format file.
     pub fn get_format_name(&self) -> String {
         get_format_name(&self.name)
+    }
+
+    /// Returns whether `file_name` is the series' format file or its copy.
+    pub fn owns_format_file(&self, file_name: &str) -> bool {
+        file_name.strip_suffix(".copy").unwrap_or(file_name) == self.get_format_name()
     }
 
     /// Returns the name of the segment with `index`.

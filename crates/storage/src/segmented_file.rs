@@ -75,15 +75,14 @@ impl SegmentedFile {
             first_unsynced_index: last_index.unwrap_or(0).into(),
             open_files: Mutex::default(),
         };
-        if last_index.is_none() {
-            // The format file of a series without local segments describes data that is gone.
-            if layout.is_some() {
-                file.file_system.remove_file(&file.series.get_format_name()).for_file(name)?;
-                file.file_system.sync_directory().for_file(name)?;
-            }
-            file.create_segment(0).for_file(name)?;
-            return Ok(Self { layout: Layout::UNSEGMENTED, ..file });
+        if last_index.is_some() {
+            return Ok(file);
         }
+        // Only the segment after the archived ones is missing.
+        let exists = |index: &u32| layout.is_some() && file.open_segment(*index).is_ok();
+        let index = (0..u32::MAX).find(|index| !exists(index)).unwrap_or(0);
+        file.last_index.store(index, Ordering::Release);
+        file.create_segment(index).for_file(name)?;
         Ok(file)
     }
 
@@ -99,7 +98,7 @@ impl SegmentedFile {
             let first_segment_bytes = file.get_length().for_file(name)?.max(segment_bytes);
             file.layout = Layout { first_segment_bytes, segment_bytes };
             let format_name = file.series.get_format_name();
-            state_file::write_value(
+            state_file::write_with_copy(
                 &*file.file_system,
                 &format_name,
                 FORMAT_VERSION,
@@ -130,7 +129,7 @@ impl SegmentedFile {
     /// Returns whether the file `name` owns the directory entry `file_name`.
     pub fn owns_file(name: &str, file_name: &str) -> bool {
         let series = Series::from_file_name(name);
-        series.get_format_name() == file_name || series.parse_file_name(file_name).is_some()
+        series.owns_format_file(file_name) || series.parse_file_name(file_name).is_some()
     }
 
     /// Returns the series, and the number of its segments that precede both the last one and the
@@ -140,18 +139,40 @@ impl SegmentedFile {
         (self.series.clone(), self.layout.find_segment(offset).min(last_index))
     }
 
-    /// Starts an empty segment, so that all data of a file that no longer grows can be sealed.
-    pub fn end_last_segment(&self) -> io::Result<()> {
-        if self.layout.first_segment_bytes == u64::MAX || self.is_last_segment_empty()? {
-            return Ok(());
-        }
-        self.extend_to_segment(self.last_index.load(Ordering::Acquire) + 1)?;
-        self.sync_data()
+    /// Starts an empty segment if the last one is full, so that a file that no longer grows can seal it.
+    pub fn end_full_segment(&self) -> io::Result<()> {
+        self.extend_to_segment(self.layout.find_segment(self.get_length()?))
     }
 
-    /// Returns whether the last segment holds no data.
-    pub fn is_last_segment_empty(&self) -> io::Result<bool> {
-        Ok(self.open_segment(self.last_index.load(Ordering::Acquire))?.get_length()? == 0)
+    /// Like [`File::set_length`], and replaces the then incomplete last page with zeros if the disk
+    /// cannot read it, because an append to it would fail. Returns whether it has.
+    pub fn prepare_append(&self, length: u64) -> Result<bool> {
+        let name = &self.series.name;
+        self.create_missing_segments(length)?;
+        let segment_start = self.get_range(self.layout.find_segment(length)).start;
+        let page_length = (length - segment_start) % PAGE_BYTES as u64;
+        let start = length - page_length;
+        let result = self.read_exact_at(&mut vec![0; page_length as usize], start).for_file(name);
+        let is_unreadable = result.is_err_and(|error| {
+            matches!(error, StorageError::Io { .. }) && error.get_unreadable_file().is_some()
+        });
+        if is_unreadable {
+            self.set_length(start).for_file(name)?;
+        }
+        if is_unreadable || self.get_length().for_file(name)? != length {
+            self.set_length(length).for_file(name)?;
+        }
+        Ok(is_unreadable)
+    }
+
+    /// Makes the file writable from `offset` on. A missing segment becomes a truncated one.
+    pub fn create_missing_segments(&self, offset: u64) -> Result<()> {
+        let mut indexes = self.layout.find_segment(offset)..self.last_index.load(Ordering::Acquire);
+        let create_segment = |index| match self.open_segment(index) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.create_segment(index),
+            result => result.map(drop),
+        };
+        indexes.try_for_each(create_segment).for_file(&self.series.name)
     }
 
     /// Returns the offsets that the segment `index` holds when it is full.
@@ -162,6 +183,11 @@ impl SegmentedFile {
     /// Returns the indexes of the segments that hold the non-empty range `offsets`.
     pub fn find_segments(&self, offsets: Range<u64>) -> RangeInclusive<u32> {
         self.layout.find_segment(offsets.start)..=self.layout.find_segment(offsets.end - 1)
+    }
+
+    /// Returns the names of the segments that hold the non-empty range `offsets`.
+    pub fn list_segment_names(&self, offsets: Range<u64>) -> Vec<String> {
+        self.find_segments(offsets).map(|index| self.series.get_file_name(index)).collect()
     }
 
     /// Makes the next sync cover everything from `offset`, which an earlier process may have written.
@@ -299,9 +325,12 @@ impl File for SegmentedFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        let index = self.layout.find_segment(length.saturating_sub(1));
+        // A length at the start of an existing segment keeps that, because the previous may be archived.
+        let last_index = self.last_index.load(Ordering::Acquire);
+        let index = self.layout.find_segment(length).min(last_index);
+        let index = index.max(self.layout.find_segment(length.saturating_sub(1)));
         // One at a time, so that power loss leaves no gap in the series.
-        for removed_index in (index + 1..=self.last_index.load(Ordering::Acquire)).rev() {
+        for removed_index in (index + 1..=last_index).rev() {
             self.last_index.store(removed_index - 1, Ordering::Release);
             self.close_segments();
             self.file_system.remove_file(&self.series.get_file_name(removed_index))?;

@@ -68,6 +68,46 @@ pub fn write_value(
     write_atomically(file_system, name, version, &borsh::to_vec(value).for_file(name)?)
 }
 
+/// Returns the name of the second copy of the file `name`.
+pub fn get_copy_name(name: &str) -> String {
+    format!("{name}.copy")
+}
+
+/// Like [`write_value`], and then writes the copy from which [`reconcile_copy`] restores the file.
+pub fn write_with_copy(
+    file_system: &dyn FileSystem,
+    name: &str,
+    version: u32,
+    value: &impl BorshSerialize,
+) -> Result<()> {
+    write_value(file_system, name, version, value)?;
+    write_value(file_system, &get_copy_name(name), version, value)
+}
+
+/// Durably removes the file `name`, after the copy that would restore it.
+pub fn remove_with_copy(file_system: &dyn FileSystem, name: &str) -> Result<()> {
+    [&get_copy_name(name), name].into_iter().try_for_each(|name| {
+        file_system.remove_file(name).and_then(|()| file_system.sync_directory()).for_file(name)
+    })
+}
+
+/// Restores the file `name` from its copy if it is missing or unreadable, and otherwise makes the
+/// copy equal to it. Returns whether it has restored the file.
+pub fn reconcile_copy(file_system: &dyn FileSystem, name: &str) -> Result<bool> {
+    let read_valid = |name: &str| match read_contents(file_system, name) {
+        Err(error) if error.get_unreadable_file().is_some() => Ok(None),
+        result => result.map(|contents| contents.filter(|x| split_contents(x).is_some())),
+    };
+    let copy_name = get_copy_name(name);
+    match (read_valid(name)?, read_valid(&copy_name)?) {
+        (None, Some(copy)) => write_contents(file_system, name, &copy).map(|()| true),
+        (Some(contents), copy) if copy.as_ref() != Some(&contents) => {
+            write_contents(file_system, &copy_name, &contents).map(|()| false)
+        }
+        _ => Ok(false),
+    }
+}
+
 /// Calls [`read`] and decodes the payload with Borsh.
 pub fn read_value<T: BorshDeserialize>(
     file_system: &dyn FileSystem,

@@ -1,13 +1,13 @@
 //! Asks holders until each of some bundles has enough *pieces*: slices, or whole chunks.
 //!
-//! One request to a holder names every bundle that still lacks pieces. A [`HedgedFetch`] chooses
-//! the holders.
+//! A [`HedgedFetch`] chooses the holders, at first among those that have ACKed a bundle's batch. One
+//! request names every bundle that still lacks pieces and that its holder may have.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use pelham_flow::{HedgedFetch, Redundancy, Verdict};
+use pelham_flow::{Demand, HedgedFetch, Redundancy, Verdict};
 use pelham_types::{
     MemberSet, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
@@ -37,11 +37,21 @@ pub struct PieceSet {
     answered: MemberSet,
     /// The holders that have recently denied having a piece.
     denied: MemberSet,
+    /// The only holders to ask, while they probably suffice.
+    ackers: Option<MemberSet>,
     /// The number of holders that state that the encoding is bad.
     pub claim_count: usize,
     is_closed: bool,
     /// The number of pieces that reconstruct the bundle.
     pub required_count: usize,
+}
+
+impl PieceSet {
+    fn needs_holder(&self, holder: ValidatorIndex) -> bool {
+        !self.answered.contains(holder)
+            && !self.denied.contains(holder)
+            && self.ackers.is_none_or(|ackers| ackers.contains(holder))
+    }
 }
 
 /// One holder's answer for one bundle.
@@ -89,17 +99,18 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
         query: &'a Query,
         bundles: impl Iterator<Item = &'b pelham_execution::PayloadCommitment>,
     ) -> Self {
-        let codes = bundles.map(|x| holders.get_network().get_erasure_code(x.data_chunk_count));
-        let counts = codes.map(|code| code.get_data_chunk_count());
+        let create_set = |bundle: &pelham_execution::PayloadCommitment| {
+            let code = holders.get_network().get_erasure_code(bundle.data_chunk_count);
+            let ackers = holders.find_ackers(&bundle.address.batch);
+            PieceSet { required_count: code.get_data_chunk_count(), ackers, ..PieceSet::default() }
+        };
         let now_us = get_time_us();
         let is_live = holders.priority == Priority::Live;
         let redundancy = if is_live { Redundancy::Spare } else { Redundancy::Exact };
         Self {
             holders,
             query,
-            piece_sets: counts
-                .map(|required_count| PieceSet { required_count, ..PieceSet::default() })
-                .collect(),
+            piece_sets: bundles.map(create_set).collect(),
             fetch: HedgedFetch::new(holders.ranking.lock().rank_peers(now_us), redundancy),
             failure_counts: [0; MemberSet::CAPACITY],
             responses: FuturesUnordered::new(),
@@ -222,26 +233,51 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
         }
     }
 
+    /// Returns one demand for each set of ACKers, and the indexes of its bundles that lack pieces.
+    fn list_demands(&self) -> (Vec<Demand>, Vec<Vec<usize>>) {
+        let mut demands = Vec::<(Demand, Vec<usize>)>::new();
+        for (index, set) in self.piece_sets.iter().enumerate() {
+            let missing_count = self.estimate_answer_count(set);
+            match demands.iter_mut().rfind(|(demand, _)| demand.sources == set.ackers) {
+                _ if missing_count == 0 => {}
+                Some((demand, indexes)) => {
+                    demand.missing_count = demand.missing_count.max(missing_count);
+                    indexes.push(index);
+                }
+                None => demands.push((Demand { sources: set.ackers, missing_count }, vec![index])),
+            }
+        }
+        demands.into_iter().unzip()
+    }
+
+    /// Returns the holders to ask now. A bundle whose ACKers do not suffice is opened to all holders.
+    fn select_holders(&mut self, now_us: u64) -> Vec<ValidatorIndex> {
+        let (ranking, mut holders) = (self.holders.ranking.lock(), Vec::new());
+        let mut has_new_demand = true;
+        while std::mem::take(&mut has_new_demand) {
+            let (demands, groups) = self.list_demands();
+            let is_useful = |demand_index: usize, holder| {
+                self.failure_counts[usize::from(holder)] < MAX_FAILURES_PER_HOLDER
+                    && (Query::IS_VERIFIED || !ranking.is_banned(now_us, holder))
+                    && groups[demand_index].iter().any(|&x| self.piece_sets[x].needs_holder(holder))
+            };
+            holders.extend(self.fetch.poll_demands(now_us, &ranking, &demands, is_useful));
+            for (demand, indexes) in demands.iter().zip(groups) {
+                if demand.sources.is_some() && !self.fetch.expects_answers(now_us, &ranking, demand)
+                {
+                    indexes.into_iter().for_each(|index| self.piece_sets[index].ackers = None);
+                    has_new_demand = true;
+                }
+            }
+        }
+        holders
+    }
+
     fn send_requests(&mut self, now_us: u64) {
-        let sets = &self.piece_sets;
-        let missing_count =
-            sets.iter().map(|set| self.estimate_answer_count(set)).max().unwrap_or(0);
-        let open = Vec::from_iter((0..sets.len()).filter(|&x| self.count_missing(&sets[x]) > 0));
-        let iter_needed = |holder| {
-            let is_needed =
-                move |&x: &usize| !sets[x].answered.unite(&sets[x].denied).contains(holder);
-            open.iter().copied().filter(is_needed)
-        };
-        let ranking = self.holders.ranking.lock();
-        let is_useful = |holder| {
-            self.failure_counts[usize::from(holder)] < MAX_FAILURES_PER_HOLDER
-                && (Query::IS_VERIFIED || !ranking.is_banned(now_us, holder))
-                && iter_needed(holder).next().is_some()
-        };
-        let holders = self.fetch.poll_requests(now_us, &ranking, missing_count, is_useful);
-        drop(ranking);
-        for holder in holders {
-            let indexes = Vec::from_iter(iter_needed(holder));
+        for holder in self.select_holders(now_us) {
+            let is_needed = |set| self.count_missing(set) > 0 && set.needs_holder(holder);
+            let indexes = (0..self.piece_sets.len()).filter(|&x| is_needed(&self.piece_sets[x]));
+            let indexes = Vec::from_iter(indexes);
             let (request, meter) = (self.query.build_request(&indexes), Arc::default());
             let response = self.holders.send_request(holder, request, &meter);
             self.meters.insert(holder, meter);

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use pelham_crypto::erasure::{EncodedData, ErasureCode, SliceLocation};
 use pelham_execution::{ExecutedBlock, PayloadCommitment};
 use pelham_types::{
-    HashedBatch, Height, Instruction, Network, ValidatorIndex,
+    BatchId, HashedBatch, Height, Instruction, MemberSet, Network, ValidatorIndex,
     client_protocol::{PayloadResult, split_payload_requests},
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse, SliceQuery},
 };
@@ -190,6 +190,16 @@ impl SyncService {
         Ok(results)
     }
 
+    /// Records who has ACKed `batches`, which have just become available. Reads ask those holders first.
+    pub fn record_ackers(&self, batches: &[(BatchId, MemberSet)]) {
+        self.live_holders.record_ackers(batches);
+    }
+
+    /// Makes the reads that an announcement causes start together, as soon as the last can have arrived.
+    pub fn expect_announced_reads(&self) {
+        self.live_holders.schedule_request_batch();
+    }
+
     pub(crate) fn select_holders<'a>(
         &self,
         bundles: impl IntoIterator<Item = &'a PayloadCommitment>,
@@ -214,7 +224,7 @@ impl Holders {
         let mut results: Vec<_> = locations.iter().map(get_initial_result).collect();
         let read = SliceRead::new(self.get_network(), locations);
         if self.priority == Priority::Live {
-            self.wait_for_request_batch().await;
+            wait_until(Some(self.schedule_request_batch())).await;
         }
         let started_at = Instant::now();
         let mut collector = Collector::new(self, &read, read.0.iter().map(|read| &read.bundle));

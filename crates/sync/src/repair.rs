@@ -339,13 +339,13 @@ fn store_chunks(
     mut results: &[RepairResult],
 ) -> Result<Vec<PayloadCommitment>, StoreError> {
     let (mut repaired, mut failed_bundles) = (Vec::new(), Vec::new());
-    for MissingBatch { sequence, bundles, .. } in batches {
+    for MissingBatch { height, sequence, bundles } in batches {
         let results = results.split_off(..bundles.len()).unwrap_or_default();
         match results.iter().position(Option::is_none) {
             Some(index) => failed_bundles.push(bundles[index]),
             None => {
                 let chunks = results.iter().flatten().cloned().collect();
-                repaired.push(RepairedBatch { sequence: *sequence, chunks });
+                repaired.push(RepairedBatch { height: *height, sequence: *sequence, chunks });
             }
         }
     }

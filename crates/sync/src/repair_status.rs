@@ -28,11 +28,14 @@ pub struct RepairStatus {
     pub unrecoverable_height_count: u64,
 }
 
+/// The height after the last one whose chunks may have been lost, and the store's count of losses.
+type Losses = (Height, u64);
+
 #[derive(Debug, Default)]
 pub struct RepairReports {
     first_signing_round: Option<Round>,
-    /// The end of the heights of the latest count, and their unrepaired batches.
-    latest_count: Option<(Height, u64)>,
+    /// The losses that the latest count covers, and their unrepaired batches.
+    latest_count: Option<(Losses, u64)>,
     /// The heights whose repair needs chunks that no disk holds. They are retried, but not awaited.
     pub unrecoverable_heights: BTreeSet<Height>,
     /// The highest height whose repair has failed while this validator counted as a lost disk, or 0.
@@ -49,14 +52,14 @@ impl SyncService {
     /// Returns the latest findings of [`Self::run_repair`], and makes it count again if anything
     /// was ever lost. Never waits.
     pub fn get_repair_status(&self) -> RepairStatus {
-        let (is_restoring, end_height) = (self.store.has_unrestored_data(), self.get_loss_end());
+        let (is_restoring, losses) = (self.store.has_unrestored_data(), self.get_losses());
         let reports = self.repair_reports.lock();
-        let lost_batch_count = match end_height {
+        let lost_batch_count = match losses {
             None => None,
-            Some(1) => Some(0),
-            Some(end_height) => {
+            Some((1, _)) => Some(0),
+            Some(losses) => {
                 self.count_requested.notify_one();
-                let latest_count = reports.latest_count.filter(|(end, _)| *end == end_height);
+                let latest_count = reports.latest_count.filter(|(counted, _)| *counted == losses);
                 latest_count.map(|(_, count)| count)
             }
         };
@@ -67,7 +70,7 @@ impl SyncService {
             is_repaired,
             is_complete: is_repaired
                 && !self.store.archive.is_unreachable()
-                && !self.store.damage.is_scan_failing(),
+                && !self.store.is_scan_failing(),
             lost_batch_count,
             unrecoverable_height_count: reports.unrecoverable_heights.len() as u64,
         }
@@ -78,28 +81,29 @@ impl SyncService {
         self.repair_reports.lock().last_failed_height
     }
 
-    /// Returns the height after the last one whose chunks may have been lost, if that is known.
-    fn get_loss_end(&self) -> Option<Height> {
+    /// Returns `None` until the first signing round is known.
+    fn get_losses(&self) -> Option<Losses> {
         let round = self.repair_reports.lock().first_signing_round?;
         // The lost disk ACKed only earlier batches, which blocks up to here may include.
         let end_height = if round > 1 { round + 2 * BATCH_WINDOW_ROUNDS } else { 0 };
-        Some(end_height.max(self.store.archive.get_last_restored_height() + 1))
+        let loss_count = self.store.damage.get_loss_count();
+        Some((end_height.max(self.store.get_last_damaged_height() + 1), loss_count))
     }
 
     /// Counts the lost batches whenever [`Self::get_repair_status`] asks for it.
     pub(crate) async fn count_lost_batches(&self) -> Infallible {
         loop {
             self.count_requested.notified().await;
-            // A pass that ends after this read has queued its heights before the next count.
+            // A restoration that ends after this read has queued its heights before the next count.
             let is_restoring = self.store.has_unrestored_data();
-            let Some(end_height) = self.get_loss_end() else { continue };
+            let Some(losses @ (end_height, _)) = self.get_losses() else { continue };
             let store = self.store.clone();
             let excluded = self.repair_reports.lock().unrecoverable_heights.clone();
             let count_batches =
                 move || store.get_chunk_repair().count_unrepaired_batches(end_height, &excluded);
             let count = run_blocking(count_batches).await.ok();
             let count = count.filter(|count| *count > 0 || !is_restoring);
-            let latest_count = count.map(|count| (end_height, count));
+            let latest_count = count.map(|count| (losses, count));
             let previous =
                 std::mem::replace(&mut self.repair_reports.lock().latest_count, latest_count);
             match (previous, count) {

@@ -85,16 +85,24 @@ impl AccountState {
     /// Returns the position in `currency`.
     #[inline]
     pub fn get_position(&self, currency: CurrencyCode) -> Position {
-        let position = self.positions.iter().find(|position| position.currency == currency);
-        position.copied().unwrap_or_else(|| Position::new(currency))
+        self.find_position(currency).map_or_else(|_| Position::new(currency), |x| self.positions[x])
+    }
+
+    #[inline]
+    fn find_position(&self, currency: CurrencyCode) -> Result<usize, usize> {
+        // Without a branch or a dependent load for each position.
+        let index = self.positions.iter().filter(|position| position.currency < currency).count();
+        let is_found = self.positions.get(index).is_some_and(|x| x.currency == currency);
+        if is_found { Ok(index) } else { Err(index) }
     }
 
     /// Returns the position in `currency`, which it adds if it is absent.
+    #[inline]
     pub fn get_position_mut(&mut self, currency: CurrencyCode) -> &mut Position {
-        let index = self.positions.partition_point(|position| position.currency < currency);
-        if self.positions.get(index).is_none_or(|position| position.currency != currency) {
+        let index = self.find_position(currency).unwrap_or_else(|index| {
             self.positions.insert(index, Position::new(currency));
-        }
+            index
+        });
         &mut self.positions[index]
     }
 

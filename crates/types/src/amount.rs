@@ -105,7 +105,7 @@ impl CurrencyCode {
 impl Ord for CurrencyCode {
     #[inline]
     fn cmp(&self, other: &Self) -> std::cmp::Ordering {
-        let to_integer = |&Self([x, y, z]): &Self| u32::from_be_bytes([0, x, y, z]);
+        let to_integer = |&Self([x, y, z]): &Self| u32::from_le_bytes([x, y, z, 0]).swap_bytes();
         to_integer(self).cmp(&to_integer(other))
     }
 }

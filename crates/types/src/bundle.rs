@@ -404,11 +404,7 @@ impl BorshDeserialize for Bundle {
             Self::read_prefix(reader)?;
         let (expires_at_ms, layout) = <(_, BundleLayout)>::deserialize_reader(reader)?;
         let envelope_lengths = layout.read_envelope_lengths(reader)?;
-        let count = usize::from(layout.instruction_count);
-        let mut instructions = Vec::with_capacity(count.min(Self::MAX_INSTRUCTIONS));
-        for _ in 0..count {
-            instructions.push(Instruction::deserialize_reader(reader)?);
-        }
+        let instructions = Instruction::read_list(layout.instruction_count.into(), reader)?;
         let (chunk_root, signature) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             debtor,

@@ -4,16 +4,19 @@
 //! `(request_id: u64, ServerMessage)`, in any order of requests. Clients trust only certificates;
 //! every other message is a hint that affects the choice of validator and nothing else.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use pelham_crypto::merkle::RangeProof;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountActivity, AccountId, ActivityProof, Bundle, CertifiedAccount, CertifiedBalances,
-    CertifiedConfiguration, Configuration, Digest, EntryRange, HeaderProof, Height, Instruction,
-    ProofError, Receipt, StateProof, TransferId,
+    Configuration, ConfigurationDelta, Digest, Entry, EntryRange, HeaderProof, Height, Instruction,
+    MAX_CONFIGURATION_PARTS, Outcome, PartHash, ProofError, Receipt, StateProof, TransferId,
+    ValidatorIndex,
+    peer_protocol::{PeerRequest, PeerResponse},
 };
 
 /// The largest request: a full bundle with its payloads.
@@ -40,6 +43,16 @@ const MAX_DECODED_ITEMS: usize = 2048;
 pub const MAX_PAGE_PAYLOADS: usize = 512;
 /// The largest total payload length of one [`ClientRequest::Payloads`].
 pub const MAX_PAGE_PAYLOAD_BYTES: usize = 1024 * 1024;
+
+/// The largest answer to [`ClientRequest::Padding`].
+pub const MAX_PADDING_BYTES: u32 = 256 * 1024;
+
+/// Exceeds the length of a [`ClientRequest::Ledger`] with the most items.
+const MAX_LEDGER_REQUEST_BYTES: u64 = 16 * 1024;
+
+/// Stands for an observer where a validator's index is expected: as the owner of a data directory, and
+/// as the only source of a read. No committee has it.
+pub const OBSERVER: ValidatorIndex = ValidatorIndex(u16::MAX);
 
 /// A point in the ledger's order.
 #[derive(
@@ -102,15 +115,29 @@ pub enum ClientRequest {
     /// Asks for a `Heartbeat` now, after other messages, and every [`HEARTBEAT_INTERVAL`]. A ready validator
     /// also sends a certified `Header` now, and another whenever the ledger's time has reached the next
     /// multiple of [`HEADER_INTERVAL_MS`]. Before those, it sends each `Configuration` whose height is
-    /// above `configuration_height`.
-    SubscribeWithHeaders { configuration_height: Height },
+    /// above `configuration_height`: the first without `known_parts`, and each other without the parts
+    /// of the one before it.
+    SubscribeWithHeaders {
+        configuration_height: Height,
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_CONFIGURATION_PARTS, _>")]
+        known_parts: Vec<PartHash>,
+    },
     /// Asks for the `PushedPayloads` of `partition` until the connection closes. There is no other answer.
     SubscribePayloads { partition: crate::Partition },
-    /// Returns the configuration at the highest certified height.
-    Configuration { min_height: Height },
-    /// Returns the entries of the client's member from `from` on. Answered by `AccountEntries` or,
-    /// where that is impossible, like `Entries`.
-    AccountEntries { from: Cursor, min_height: Height },
+    /// Returns the configuration at the highest certified height, without `known_parts`.
+    Configuration {
+        min_height: Height,
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_CONFIGURATION_PARTS, _>")]
+        known_parts: Vec<PartHash>,
+    },
+    /// Returns at least the [selected](crate::EntrySelection) entries of the client's member from `from`
+    /// on. Answered by `AccountEntries` or, where that is impossible, like `Entries`.
+    AccountEntries {
+        from: Cursor,
+        min_height: Height,
+        partition: crate::Partition,
+        include_outgoing: bool,
+    },
     /// Asks which of the member's `ids` have a certified entry.
     Presence {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
@@ -132,8 +159,17 @@ pub enum ClientRequest {
     SignedHeader,
     /// Measures the client's uplink. Answered by `Received`.
     Probe { padding: Bytes },
+    /// Measures the client's downlink. Answered by `Padding` of that size, up to [`MAX_PADDING_BYTES`].
+    Padding { size_bytes: u32 },
     /// Returns one account's balances, reserved amounts and controls at the highest certified height.
     Account { account: AccountId, min_height: Height },
+    /// Returns a part of a snapshot, or certified headers or blocks, for an observer. A request for
+    /// anything else, such as chunks, is refused.
+    Ledger(#[borsh(deserialize_with = "read_ledger_request")] Box<PeerRequest>),
+}
+
+fn read_ledger_request(reader: &mut impl io::Read) -> io::Result<Box<PeerRequest>> {
+    BorshDeserialize::deserialize_reader(&mut io::Read::take(reader, MAX_LEDGER_REQUEST_BYTES))
 }
 
 impl ClientRequest {
@@ -153,6 +189,31 @@ pub struct BlockEntries {
     pub ranges: Vec<EntryRange>,
 }
 
+/// The consecutive entries of one bundle, without the instructions, which its debtor has.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct BundleOutcomes {
+    /// The bundle's digest.
+    pub bundle_digest: Digest,
+    /// The block's header and its certificate.
+    pub proof: HeaderProof,
+    /// The first entry's position.
+    pub first_position: u32,
+    /// One for each instruction, in the bundle's order.
+    pub outcomes: Vec<Outcome>,
+    /// The Merkle proof of the entries.
+    pub merkle_proof: RangeProof,
+}
+
+impl BundleOutcomes {
+    /// Returns the entries of `debtor`'s `instructions`, which are yet to be checked against the proofs.
+    pub fn restore_entries(self, debtor: AccountId, instructions: &[Instruction]) -> BlockEntries {
+        let Self { proof, first_position, outcomes, merkle_proof, .. } = self;
+        let build_entry = |(&instruction, outcome)| Entry { debtor, instruction, outcome };
+        let entries = instructions.iter().zip(outcomes).map(build_entry).collect();
+        BlockEntries { proof, ranges: vec![EntryRange { first_position, entries, merkle_proof }] }
+    }
+}
+
 /// The state after a certified block.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedState {
@@ -164,13 +225,24 @@ pub struct CertifiedState {
     pub proof: HeaderProof,
 }
 
+/// One account's entries in one block.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct AccountBlock {
+    /// The block's header and its certificate.
+    pub proof: HeaderProof,
+    /// The entries, in ascending order. No set is empty.
+    pub sets: Vec<crate::EntrySet>,
+    /// If this is present, `sets` has only the selected entries.
+    pub buckets: Option<Box<crate::BucketProof>>,
+}
+
 /// One account's entries in a range of heights. The states at both ends prove their number.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct AccountPage {
     /// The state before the first height, unless that is height 1.
     pub start: Option<CertifiedState>,
-    /// The blocks in which the account has entries. Their ranges may include other entries.
-    pub blocks: Vec<BlockEntries>,
+    /// The blocks in which the account has entries.
+    pub blocks: Vec<AccountBlock>,
     /// The state after the last height.
     pub end: CertifiedState,
 }
@@ -229,7 +301,7 @@ pub enum ServerMessage {
     /// certified, and any may be omitted.
     PushedPayloads(Vec<(Instruction, Bytes)>),
     /// Answers `Configuration`, or tells a subscriber of a change.
-    Configuration(Box<CertifiedConfiguration>),
+    Configuration(Box<ConfigurationDelta>),
     /// Answers `Account`.
     Account(Box<CertifiedAccount>),
     /// Answers `AccountEntries`.
@@ -248,9 +320,27 @@ pub enum ServerMessage {
     Clock { time_ms: u64 },
     /// Tells a subscriber the validator's tick whenever that changes. It starts at the configured one.
     Tick { tick_ms: u64 },
+    /// Precedes each `Heartbeat` while the member has uncertified transfers: its part of the
+    /// transfers that the network can certify in time.
+    Window { transfer_count: u32 },
+    /// Answers `Padding`.
+    Padding(Bytes),
+    /// Answers `Ledger`.
+    Ledger(Box<PeerResponse>),
+    /// Replaces `Outcomes` for a subscriber's `Await` if each instruction of the bundle has an entry.
+    BundleOutcomes(Box<BundleOutcomes>),
 }
 
 impl ServerMessage {
+    /// Returns the header and certificate of a message with a bundle's outcomes.
+    pub fn get_outcomes_proof(&self) -> Option<&HeaderProof> {
+        match self {
+            Self::Outcomes(entries) => Some(&entries.proof),
+            Self::BundleOutcomes(outcomes) => Some(&outcomes.proof),
+            _ => None,
+        }
+    }
+
     /// Returns the cursor after the entries of a page, without verifying them.
     pub fn get_page_end(&self) -> Option<Cursor> {
         let (header, last_range) = match self {

@@ -138,10 +138,12 @@ impl Entry {
     ///
     /// After the fields of a legacy entry comes the Borsh encoding of the kind, the fingerprint, the
     /// reference hashes and the nonce or 0, or its hash if that does not fit. Zeros pad the leaf.
+    #[inline]
     pub fn append_leaf(&self, buffer: &mut Vec<u8>) {
-        let mut leaf = [0; Self::LEAF_BYTES];
-        let length = self.write_leaf(&mut leaf);
-        buffer.extend_from_slice(&leaf[..length]);
+        let start = buffer.len();
+        buffer.extend_from_slice(&[0; Self::LEAF_BYTES]);
+        let length = self.write_leaf(buffer.last_chunk_mut().expect("the buffer has a leaf"));
+        buffer.truncate(start + length);
     }
 
     /// Writes the leaf over zeros, and returns its length.
@@ -176,9 +178,8 @@ impl Entry {
     pub fn hash_leaves(entries: &[Self]) -> Vec<Digest> {
         let mut digests = Vec::with_capacity(entries.len());
         let mut leaves = Vec::with_capacity(entries.len().min(CHUNK_LEAF_COUNT) * Self::LEAF_BYTES);
-        let runs =
-            entries.chunk_by(|first, second| first.has_legacy_leaf() == second.has_legacy_leaf());
-        for chunk in runs.flat_map(|run| run.chunks(CHUNK_LEAF_COUNT)) {
+        let have_one_length = |x: &Self, y: &Self| x.has_legacy_leaf() == y.has_legacy_leaf();
+        for chunk in entries.chunks(CHUNK_LEAF_COUNT).flat_map(|x| x.chunk_by(have_one_length)) {
             leaves.clear();
             chunk.iter().for_each(|entry| entry.append_leaf(&mut leaves));
             digests.extend(hash_leaves(&leaves, leaves.len() / chunk.len()));

@@ -2,7 +2,7 @@
 
 use std::{io, num::NonZeroU64, sync::LazyLock};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt};
 use pelham_crypto::{
     Digest,
     envelope::{Context, hash_envelopes},
@@ -11,7 +11,8 @@ use pelham_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, CloseReason, CurrencyCode, Kind, OPERATOR, TransferId, transfer::integer_string,
+    AccountId, Bundle, CloseReason, CurrencyCode, Kind, OPERATOR, TransferId,
+    transfer::integer_string,
 };
 
 /// The largest payload of one transfer.
@@ -105,8 +106,16 @@ pub struct ReferenceHashes {
 
 impl ReferenceHashes {
     /// Returns whether every reference is absent.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Returns whether each reference but `MsgId` is equal in `other`, or is absent from either.
+    pub fn agrees_with(self, other: Self) -> bool {
+        let list_hashes = |x: Self| [x.end_to_end_id, x.transaction_id, x.uetr];
+        let mut pairs = list_hashes(self).into_iter().zip(list_hashes(other));
+        pairs.all(|(own, other)| own == other || own == 0 || other == 0)
     }
 }
 
@@ -116,7 +125,27 @@ impl Instruction {
     /// The length of the longest encoding.
     pub const MAX_ENCODED_BYTES: usize = 65 + Kind::MAX_ENCODED_BYTES + 16 + 16 + 8;
 
+    /// The start of a decoding: it has no optional field.
+    pub const BLANK: Self = Self {
+        id: TransferId::nil(),
+        creditor: OPERATOR,
+        currency: Self::NO_CURRENCY,
+        amount: 0,
+        payload_length: 0,
+        payload_hash: Digest::ZERO,
+        kind: Kind::Legacy,
+        fingerprint: None,
+        reference_hashes: ReferenceHashes {
+            message_id: 0,
+            end_to_end_id: 0,
+            transaction_id: 0,
+            uetr: 0,
+        },
+        nonce: None,
+    };
+
     /// Builds a transfer that commits to the unencrypted `payload`.
+    #[inline]
     pub fn new(
         id: TransferId,
         creditor: AccountId,
@@ -198,6 +227,7 @@ impl Instruction {
     }
 
     /// Returns whether any bytes are stored. An empty payload has an envelope for its reference.
+    #[inline]
     pub fn has_stored_payload(&self) -> bool {
         self.payload_length > 0 || self.payload_hash != *EMPTY_HASH
     }
@@ -207,20 +237,12 @@ impl Instruction {
     pub fn encode_context(&self, debtor: AccountId) -> Context {
         let mut context = [0; size_of::<Context>()];
         context[..2].copy_from_slice(&debtor.0.to_le_bytes());
-        context[2..].copy_from_slice(&self.encode_first_fields(self.payload_length));
+        context[2..18].copy_from_slice(self.id.as_bytes());
+        context[18..20].copy_from_slice(&self.creditor.0.to_le_bytes());
+        context[20..23].copy_from_slice(&self.currency.0);
+        context[23..31].copy_from_slice(&self.amount.to_le_bytes());
+        context[31..].copy_from_slice(&self.payload_length.to_le_bytes());
         context
-    }
-
-    /// Returns the Borsh encoding of the first five fields, with `length` as the last.
-    #[inline]
-    fn encode_first_fields(&self, length: u32) -> [u8; 33] {
-        let mut bytes = [0; 33];
-        bytes[..16].copy_from_slice(self.id.as_bytes());
-        bytes[16..18].copy_from_slice(&self.creditor.0.to_le_bytes());
-        bytes[18..21].copy_from_slice(&self.currency.0);
-        bytes[21..29].copy_from_slice(&self.amount.to_le_bytes());
-        bytes[29..].copy_from_slice(&length.to_le_bytes());
-        bytes
     }
 }
 
@@ -230,6 +252,8 @@ impl Instruction {
     const FINGERPRINT_FLAG: u8 = 1 << 2;
     const REFERENCES_FLAG: u8 = 1 << 3;
     const NONCE_FLAG: u8 = 1 << 4;
+    /// The encoding of [`Kind::Transfer`]. The general code for kinds takes as long as all other fields.
+    const TRANSFER_CODE: u8 = 1;
     /// A longer `payload_length` is encoded as this one. No valid bundle has either.
     const MAX_ENCODED_LENGTH: u32 = (1 << 24) - 1;
 
@@ -248,6 +272,7 @@ impl Instruction {
     }
 
     /// Writes those fields from `payload_hash` on that `flags`, from [`Self::get_flags`], names.
+    #[inline]
     pub fn write_flagged_fields(&self, flags: u8, writer: &mut impl io::Write) -> io::Result<()> {
         fn write_field(
             field: Option<impl BorshSerialize>,
@@ -256,70 +281,110 @@ impl Instruction {
             field.map_or(Ok(()), |field| field.serialize(writer))
         }
         write_field((flags & Self::NO_PAYLOAD_FLAG == 0).then_some(self.payload_hash), writer)?;
-        write_field((flags & Self::KIND_FLAG != 0).then_some(&self.kind), writer)?;
-        write_field(self.fingerprint, writer)?;
+        match self.kind {
+            Kind::Transfer => writer.write_all(&[Self::TRANSFER_CODE])?,
+            _ => write_field((flags & Self::KIND_FLAG != 0).then_some(&self.kind), writer)?,
+        }
+        write_field(self.fingerprint.as_ref(), writer)?;
         write_field((flags & Self::REFERENCES_FLAG != 0).then_some(self.reference_hashes), writer)?;
         write_field(self.nonce, writer)
     }
 
-    /// Completes the first five fields by the output of [`Self::write_flagged_fields`]. Refuses any
-    /// other encoding of the same instruction.
-    pub fn read_flagged_fields(
-        (id, creditor, currency, amount, payload_length): (
-            TransferId,
-            AccountId,
-            CurrencyCode,
-            i64,
-            u32,
-        ),
-        flags: u8,
-        reader: &mut impl io::Read,
-    ) -> io::Result<Self> {
-        fn read_field<T: BorshDeserialize>(
-            is_present: bool,
-            reader: &mut impl io::Read,
-        ) -> io::Result<Option<T>> {
-            is_present.then(|| T::deserialize_reader(reader)).transpose()
-        }
+    /// Reads the output of [`Self::write_flagged_fields`] into [`Self::BLANK`] with its first five
+    /// fields set. Refuses any other encoding of the same instruction.
+    #[inline(always)]
+    pub fn read_flagged_fields(&mut self, flags: u8, reader: &mut impl io::Read) -> io::Result<()> {
         let has_flag = |flag| flags & flag != 0;
-        let instruction = Self {
-            id,
-            creditor,
-            currency,
-            amount,
-            payload_length,
-            payload_hash: read_field(!has_flag(Self::NO_PAYLOAD_FLAG), reader)?
-                .unwrap_or(*EMPTY_HASH),
-            kind: read_field(has_flag(Self::KIND_FLAG), reader)?.unwrap_or_default(),
-            fingerprint: read_field(has_flag(Self::FINGERPRINT_FLAG), reader)?,
-            reference_hashes: read_field(has_flag(Self::REFERENCES_FLAG), reader)?
-                .unwrap_or_default(),
-            nonce: read_field(has_flag(Self::NONCE_FLAG), reader)?,
-        };
-        if instruction.get_flags() != flags || (flags != 0 && !has_flag(Self::KIND_FLAG)) {
-            let message = format!("the flags {flags:#04x} do not match the instruction's fields");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        if has_flag(Self::NO_PAYLOAD_FLAG) {
+            self.payload_hash = *EMPTY_HASH;
+        } else {
+            self.payload_hash = Digest(read_array(reader)?);
         }
-        Ok(instruction)
+        if has_flag(Self::KIND_FLAG) {
+            match read_array(reader)? {
+                [Self::TRANSFER_CODE] => self.kind = Kind::Transfer,
+                [code] => self.kind = Kind::deserialize_variant(reader, code)?,
+            }
+        }
+        if has_flag(Self::FINGERPRINT_FLAG) {
+            let key_index = u16::from_le_bytes(read_array(reader)?);
+            self.fingerprint = Some(Fingerprint { key_index, mac: read_array(reader)? });
+        }
+        if has_flag(Self::REFERENCES_FLAG) {
+            self.reference_hashes = ReferenceHashes::deserialize_reader(reader)?;
+        }
+        if has_flag(Self::NONCE_FLAG) {
+            self.nonce = Some(NonZeroU64::deserialize_reader(reader)?);
+        }
+        if self.get_flags() != flags || (flags != 0 && !has_flag(Self::KIND_FLAG)) {
+            return Err(create_flags_error(flags));
+        }
+        Ok(())
+    }
+
+    /// Reads `count` instructions. Each is decoded where it stays, because a copy of fields that were
+    /// just written stalls the processor.
+    pub(crate) fn read_list(count: usize, reader: &mut impl io::Read) -> io::Result<Vec<Self>> {
+        let mut instructions = Vec::with_capacity(count.min(Bundle::MAX_INSTRUCTIONS));
+        for index in 0..count {
+            instructions.push(Self::BLANK);
+            instructions[index].read_fields(reader)?;
+        }
+        Ok(instructions)
+    }
+
+    #[inline(always)]
+    fn read_fields(&mut self, reader: &mut impl io::Read) -> io::Result<()> {
+        self.id = TransferId::from_bytes(read_array(reader)?);
+        self.creditor = AccountId(u16::from_le_bytes(read_array(reader)?));
+        self.currency = CurrencyCode(read_array(reader)?);
+        self.amount = i64::from_le_bytes(read_array(reader)?);
+        let flagged_length = u32::from_le_bytes(read_array(reader)?);
+        self.payload_length = flagged_length & Self::MAX_ENCODED_LENGTH;
+        self.read_flagged_fields((flagged_length >> 24) as u8, reader)
     }
 }
 
+#[inline(always)]
+fn read_array<const LENGTH: usize>(reader: &mut impl io::Read) -> io::Result<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    reader.read_exact(&mut bytes).map_err(convert_read_error)?;
+    Ok(bytes)
+}
+
+/// Borsh reports a truncated value as invalid data.
+#[cold]
+fn convert_read_error(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error,
+    }
+}
+
+#[cold]
+fn create_flags_error(flags: u8) -> io::Error {
+    let message = format!("the flags {flags:#04x} do not match the instruction's fields");
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
 impl BorshSerialize for Instruction {
+    #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let flags = self.get_flags();
         let flagged_length =
             self.payload_length.min(Self::MAX_ENCODED_LENGTH) | u32::from(flags) << 24;
-        writer.write_all(&self.encode_first_fields(flagged_length))?;
+        writer.write_all(self.id.as_bytes())?;
+        let fields = (self.creditor.0, self.currency.0, self.amount, flagged_length);
+        BorshSerialize::serialize(&fields, writer)?;
         self.write_flagged_fields(flags, writer)
     }
 }
 
 impl BorshDeserialize for Instruction {
+    #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (id, creditor, currency, amount, flagged_length): (_, _, _, _, u32) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        let fields = (id, creditor, currency, amount, flagged_length & Self::MAX_ENCODED_LENGTH);
-        Self::read_flagged_fields(fields, (flagged_length >> 24) as u8, reader)
+        let mut instruction = Self::BLANK;
+        instruction.read_fields(reader).map(|()| instruction)
     }
 }
 

@@ -142,6 +142,12 @@ impl Kind {
         )
     }
 
+    /// Returns whether this kind ends an open payment.
+    #[inline]
+    pub fn is_answer(&self) -> bool {
+        matches!(self, Self::Accept { .. } | Self::Reject { .. } | Self::Cancel { .. })
+    }
+
     /// Returns whether only the ledger writes this kind.
     #[inline]
     pub fn is_derived(&self) -> bool {

@@ -23,6 +23,7 @@ pub mod development;
 mod digest_selector;
 mod encryption_keys;
 mod entry;
+mod entry_selection;
 pub mod frame;
 mod genesis;
 mod group;
@@ -73,14 +74,16 @@ pub use committee::{
     ValidatorInfo, ValidatorSet, ValidatorSetChange,
 };
 pub use configuration::{
-    Account, AccountStatus, CertifiedConfiguration, Configuration, Cutover, Directory,
-    DirectoryEntry, KeyHistory, KeyRecord, NameIndexCache, OperationContext, OperationError,
-    Turnover, derive_alert_id, derive_day_id,
+    Account, AccountStatus, CertifiedConfiguration, Configuration, ConfigurationCaches,
+    ConfigurationDelta, ConfigurationParts, Cutover, Directory, DirectoryEntry, KeyHistory,
+    KeyRecord, MAX_CONFIGURATION_PARTS, OperationContext, OperationError, PartHash, Turnover,
+    derive_alert_id, derive_day_id,
 };
 pub use control::{Control, MAX_WINDOW_LIMITS, NO_LIMIT, WindowLimit};
 pub use digest_selector::DigestSelector;
 pub use encryption_keys::{EncryptionKeys, PublicKeyPair};
 pub use entry::{Entry, Posting, Role};
+pub use entry_selection::{BucketCounts, BucketProof, EntrySelection, EntrySet};
 pub use genesis::{FaultBounds, Genesis, GenesisError, Member, OperatorPolicy};
 pub use group::MAX_GROUP_KEYS;
 pub use header::{CertifiedHeader, Header, HeaderProof};

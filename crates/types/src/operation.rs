@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, AccountStatus, Activation, Administrators, Currency, Cutover, DirectoryEntry,
-    EncryptionKeys, IdElement, IdElements, Instruction, Kind, OPERATOR, RuleActivation, Timing,
-    TransferId, ValidatorAddresses, ValidatorSetChange,
+    EncryptionKeys, IdElement, IdElements, Instruction, Kind, OPERATOR, PublicKeyPair,
+    RuleActivation, Timing, TransferId, ValidatorAddresses, ValidatorSetChange,
 };
 
 /// One change. A member signs `RotateKey` and `RegisterIdElements` itself, and the operators approve all others.
@@ -150,6 +150,37 @@ impl Operation {
             }
             _ => None,
         }
+    }
+
+    /// Returns the operations that add the same members, if this one exceeds [`Self::MAX_BYTES`].
+    pub(crate) fn split_members(&self) -> Vec<Self> {
+        let count_bytes = |operation: &Self| crate::wire::to_bytes(operation).len();
+        let (Self::AddMembers(members), true) =
+            (self.get_base(), count_bytes(self) > Self::MAX_BYTES)
+        else {
+            return Vec::new();
+        };
+        let find_pair = |&NewMember { key, .. }: &NewMember| match self {
+            Self::WithEncryptionKeys { encryption_keys, .. } => {
+                PublicKeyPair { key, encryption_key: encryption_keys.get(&key).copied() }
+            }
+            _ => PublicKeyPair { key, encryption_key: None },
+        };
+        let build_part = |members: &[NewMember]| {
+            Self::AddMembers(members.into()).with_encryption_keys(members.iter().map(find_pair))
+        };
+        // Operations of one member each are longer than one of all.
+        let (mut parts, mut start, mut part_bytes) = (Vec::new(), 0, 0);
+        for index in 0..members.len() {
+            let member_bytes = count_bytes(&build_part(&members[index..=index]));
+            if index > start && part_bytes + member_bytes > Self::MAX_BYTES {
+                parts.push(build_part(&members[start..index]));
+                (start, part_bytes) = (index, 0);
+            }
+            part_bytes += member_bytes;
+        }
+        parts.push(build_part(&members[start..]));
+        parts
     }
 
     /// Returns the operation's digest, which is the payload of its instruction.

@@ -33,7 +33,18 @@ impl Partition {
 
     /// Returns whether the transfer `id` is in one of the buckets.
     pub fn contains_id(self, id: TransferId) -> bool {
-        self.0 >> (u32::from(id.as_bytes()[15]) % Self::BUCKET_COUNT) & 1 == 1
+        self.0 >> Self::get_bucket(id) & 1 == 1
+    }
+
+    /// Returns the bucket of the transfer `id`.
+    #[inline]
+    pub fn get_bucket(id: TransferId) -> u32 {
+        u32::from(id.as_bytes()[15]) % Self::BUCKET_COUNT
+    }
+
+    /// Iterates over the buckets in ascending order.
+    pub fn iter_buckets(self) -> impl Iterator<Item = u32> {
+        (0..Self::BUCKET_COUNT).filter(move |bucket| self.0 >> bucket & 1 == 1)
     }
 
     /// Returns the number of buckets.

@@ -75,6 +75,24 @@ impl ProposedAction {
         }
     }
 
+    /// Returns the consecutive actions, without approvals, that add more members than one operation
+    /// holds. The last has the same id. Any other action has no parts.
+    pub fn split_parts(&self) -> Vec<Self> {
+        let Action::Change(operation) = &self.action else { return Vec::new() };
+        let (operations, id) = (operation.split_members(), derive_transfer_id(&self.reference));
+        let part_count = operations.len();
+        let build_part = |(number, operation)| Self {
+            reference: match number == part_count {
+                true => self.reference.clone(),
+                false => derive_transfer_id(&format!("{id} part {number}")).to_string(),
+            },
+            expires_at_ms: self.expires_at_ms,
+            action: Action::Change(operation),
+            approvals: Vec::new(),
+        };
+        (1..).zip(operations).map(build_part).collect()
+    }
+
     /// Returns whether `instruction` is this action. Funding is the same with or without its reference.
     pub fn matches_instruction(&self, instruction: &Instruction) -> bool {
         let own = self.to_instruction();

@@ -51,6 +51,8 @@ pub struct RuleCommitment {
     pub accounts_root: Digest,
     /// The Merkle root of each account's [`AccountActivity`].
     pub activity_root: Digest,
+    /// The digest of the [`BucketCounts`](crate::BucketCounts) of each account that is busy in this block.
+    pub bucket_digests: Vec<(AccountId, Digest)>,
     /// The heights at which a reset has lowered ledger time, in ascending order.
     pub time_decrease_heights: Vec<Height>,
     /// Whether a reset may still lower ledger time, to readings that were taken since that reset.

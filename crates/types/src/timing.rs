@@ -8,6 +8,8 @@ pub const MAX_STEP_US: u64 = 10_000_000;
 
 /// Disks do not get faster with a shorter tick, so the stall timeout has a lower limit.
 const MIN_STALL_US: u64 = 320_000;
+/// Above this tick, caches hold fewer rounds. See `journal/fresh-memory.md`.
+const MAX_FULL_RETENTION_TICK_US: u64 = 60_000;
 /// The longest run of unfinalized rounds that extends no timeout. A Byzantine or impaired validator
 /// has the lowest tag in at most 36% of rounds, so a longer run has a probability under 2e-6.
 const MAX_UNEXTENDED_RUN: u64 = 12;
@@ -24,15 +26,15 @@ const EXTENDED_ROUND_INTERVAL: u64 = 4;
 pub struct Timing {
     /// The round trip of the slowest link between honest validators.
     pub round_trip_ms: u64,
-    /// The least tick: the time between two consensus steps of one validator. Validators lengthen
-    /// the tick while they lack CPU time.
+    /// The least tick: the time between two consensus steps of one validator. A validator
+    /// chooses a longer one at its start if its machine needs that.
     pub tick_ms: u64,
 }
 
 /// The timeouts of all components. Safety depends on none of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimingPolicy {
-    /// The least mean time between two consensus steps.
+    /// The time in which a validator can take a consensus step. No step waits longer for its turn.
     pub tick_us: u64,
     /// The round trip of the slowest link between honest validators.
     pub round_trip_us: u64,
@@ -45,8 +47,8 @@ pub struct TimingPolicy {
     /// Collection ends this long after the own proposal, at the latest. That proposal brings
     /// every honest peer into the round, so a round trip and a tick cover all of their proposals.
     pub collection_us: u64,
-    /// The longest time that a first vote waits for the ACKs of the batches that have arrived. Over
-    /// short links the tick leaves time for them.
+    /// The longest time that a first vote waits for the own ACKs, and a proposal for those of peers.
+    /// Over short links the tick leaves time for them.
     pub ack_wait_us: u64,
     /// How long after the first vote an undecided round counts as split.
     pub stall_us: u64,
@@ -106,16 +108,7 @@ impl Timing {
 impl TimingPolicy {
     /// Derives the timeouts from the genesis `timing`.
     pub fn new(timing: Timing) -> Self {
-        Self::derive_timeouts(timing.tick_ms * 1000, timing.round_trip_ms * 1000)
-    }
-
-    /// Returns the timeouts for `tick_us` on the same network.
-    pub fn with_tick(self, tick_us: u64) -> Self {
-        let max_extension_us = self.max_extension_us;
-        Self { max_extension_us, ..Self::derive_timeouts(tick_us, self.round_trip_us) }
-    }
-
-    fn derive_timeouts(tick_us: u64, round_trip_us: u64) -> Self {
+        let (tick_us, round_trip_us) = (timing.tick_ms * 1000, timing.round_trip_ms * 1000);
         let step_us = tick_us + round_trip_us / 2;
         let ack_delay_us = 5 * step_us / 2;
         Self {
@@ -149,6 +142,13 @@ impl TimingPolicy {
         }
     }
 
+    /// Returns for how many rounds memory holds what it holds for `round_count` rounds at a short
+    /// tick. A long tick makes rounds large, and a third of them still cover the same time.
+    pub fn scale_retention(&self, round_count: u64) -> u64 {
+        (round_count * MAX_FULL_RETENTION_TICK_US / self.tick_us.max(1))
+            .clamp(round_count.div_ceil(3), round_count)
+    }
+
     /// Returns the time that is added to the grace, collection and stall timeouts of `round`, for a
     /// validator that has opened `stalled_round_count` rounds since it last saw a new certificate.
     pub fn get_extension_us(&self, round: crate::Round, stalled_round_count: u64) -> u64 {
@@ -163,6 +163,13 @@ impl TimingPolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn retention_covers_a_constant_time_between_its_bounds() {
+        let scale_retention =
+            |tick_ms| TimingPolicy::new(Timing { round_trip_ms: 1, tick_ms }).scale_retention(24);
+        assert_eq!([25, 60, 120, 180, 1000].map(scale_retention), [24, 24, 12, 8, 8]);
+    }
 
     #[test]
     fn extension_grows_linearly_after_a_long_run_up_to_the_cap() {

@@ -33,7 +33,10 @@ pub fn to_bytes(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
 
 /// Returns the wire version followed by the Borsh encoding of `message`.
 pub fn encode_message(message: &impl BorshSerialize) -> Vec<u8> {
-    to_bytes(&(WIRE_VERSION, message))
+    // A buffer that grows copies the payloads of a large message twice more.
+    let mut buffer = Vec::with_capacity(1 + borsh::object_length(message).unwrap_or(0));
+    append_value(&mut buffer, &(WIRE_VERSION, message));
+    buffer
 }
 
 /// Decodes the result of [`encode_message`].

@@ -70,10 +70,6 @@ impl BatchPipeline {
         }
     }
 
-    pub fn set_timing(&mut self, timing: TimingPolicy) {
-        self.timing = timing;
-    }
-
     /// Returns whether the next poll is due at once.
     pub fn is_deferred(&self) -> bool {
         self.is_deferred

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use pelham_execution::{LOG_NAME, discard_store};
+use pelham_execution::{LOG_NAME, recover_log};
 use pelham_storage::{
     FileSystem, IoContext, Log, LogPosition, StorageError, set_aside_files, state_file,
 };
 use pelham_types::{CommitteeProof, Digest, Notarization, ValidatorIndex};
 
 use crate::{
-    VOTE_LOG_NAME, ValidatorError,
+    VOTE_LOG_NAME, ValidatorError, ValidatorSetup,
     log::{MANIFEST_NAME, Manifest, Record, Summary},
     owner::Owner,
     restart::RestartState,
@@ -53,26 +53,29 @@ fn create_vote_log(
         .write_file(&**file_system)
 }
 
-/// Replaces an unusable batch log, with the store and the vote log that depend on it. After a crash
-/// here, at least one log is still unusable.
-pub(crate) fn replace_batch_log(file_system: &Arc<dyn FileSystem>) -> Result<(), ValidatorError> {
-    discard_store(file_system.clone())?;
-    rename_damaged_log(&**file_system, LOG_NAME)?;
-    Log::create(file_system.clone(), LOG_NAME)?;
+/// Makes a batch log usable whose replay has failed with `cause`, and replaces the vote log, whose
+/// ACKs depend on it. After a crash here, at least one log is still unusable.
+pub(crate) fn recover_batch_log(
+    setup: &ValidatorSetup,
+    cause: &StorageError,
+) -> Result<(), ValidatorError> {
+    let ValidatorSetup { network, own_index, file_system, settings, .. } = setup;
+    remove_manifest(&**file_system)?;
+    recover_log(file_system.clone(), network.clone(), *own_index, settings.store, cause)?;
     replace_vote_log(file_system)
+}
+
+fn remove_manifest(file_system: &dyn FileSystem) -> Result<(), StorageError> {
+    let removal = file_system.remove_file(MANIFEST_NAME);
+    removal.and_then(|()| file_system.sync_directory()).for_file(MANIFEST_NAME)
 }
 
 /// Replaces an unusable vote log with an empty one. After a crash here it is still unusable.
 pub(crate) fn replace_vote_log(file_system: &Arc<dyn FileSystem>) -> Result<(), ValidatorError> {
-    let removal = file_system.remove_file(MANIFEST_NAME);
-    removal.and_then(|()| file_system.sync_directory()).for_file(MANIFEST_NAME)?;
-    rename_damaged_log(&**file_system, VOTE_LOG_NAME)?;
+    remove_manifest(&**file_system)?;
+    let names = Log::list_files(&**file_system, VOTE_LOG_NAME)?;
+    set_aside_files(&**file_system, VOTE_LOG_NAME, &names)?;
     Ok(create_vote_log(file_system, None)?)
-}
-
-/// Keeps the files of `log_name`, which hold chunks or blocks, under a prefix that overwrites none.
-fn rename_damaged_log(file_system: &dyn FileSystem, log_name: &str) -> Result<(), StorageError> {
-    set_aside_files(file_system, log_name, &Log::list_files(file_system, log_name)?)
 }
 
 /// Returns the proof of the newest epoch that the directory knows. Epoch 0 has none, and peers
@@ -81,7 +84,7 @@ pub fn read_committee_proof(
     file_system: &dyn FileSystem,
 ) -> Result<Option<Arc<CommitteeProof>>, StorageError> {
     match state_file::read_value(file_system, EPOCH_FILE_NAME, EPOCH_FORMAT_VERSION) {
-        Err(StorageError::Damaged { .. }) => Ok(None),
+        Err(error) if error.is_data_loss() => Ok(None),
         result => result,
     }
 }

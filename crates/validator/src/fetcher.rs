@@ -138,10 +138,6 @@ impl Fetcher {
         *self = Self { request_count: self.request_count, ..Self::new(self.timing, bounds, rng) };
     }
 
-    pub fn set_timing(&mut self, timing: TimingPolicy) {
-        self.timing = timing;
-    }
-
     pub fn get_request_count(&self) -> u64 {
         self.request_count
     }

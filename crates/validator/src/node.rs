@@ -7,7 +7,7 @@ use pelham_execution::{ExecutionResult, ExecutionTask};
 use pelham_mesh::Priority;
 use pelham_types::{
     BatchId, CommitteeProof, Cryptography, Evidence, Height, MemberSet, Network, Round,
-    TimingPolicy, ValidatorIndex,
+    ValidatorIndex,
     frame::{Message, Topic},
     peer_protocol::{PeerRequest, PeerResponse},
 };
@@ -80,7 +80,7 @@ pub enum Input {
     Bundle(QueueChange),
     /// What the mesh now knows about the peers.
     Links(Links),
-    /// The totals of the thread that polls the node. Without them the tick follows only the peers.
+    /// The totals of the thread that polls the node. Without them the step interval follows only the peers.
     Usage(ThreadUsage),
     /// The executor prepared or committed a block.
     Executed(ExecutionResult),
@@ -120,14 +120,14 @@ pub struct Output {
     pub evidence: Vec<Evidence>,
     /// The batches that have just got 2f + 1 READYs, for the gateway's reports to clients.
     pub proposable_batches: Vec<BatchId>,
+    /// The batches that have just become available, and their ACKers, for reads of their payloads.
+    pub available_batches: Vec<(BatchId, MemberSet)>,
     /// The current round, for the gateway.
     pub round: Round,
     /// The validator's clock reading, for the gateway.
     pub unix_ms: Option<u64>,
     /// The bundles that still wait, for [`BundleInbox::replace_replica`](crate::BundleInbox::replace_replica).
     pub bundle_queue: Option<BundleQueue>,
-    /// The timeouts for the mesh, if the tick has changed.
-    pub timing: Option<TimingPolicy>,
     /// The proof of a later epoch. The driver enters it after sending `transmissions`.
     pub handover: Option<Arc<CommitteeProof>>,
 }
@@ -172,7 +172,7 @@ pub struct Status {
     pub first_signing_round: Round,
     /// The current round.
     pub round: Round,
-    /// The current tick.
+    /// The tick.
     pub tick_ms: u64,
     /// The highest height that is known to be finalized.
     pub finalized_height: Height,

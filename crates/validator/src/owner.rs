@@ -42,7 +42,7 @@ impl Owner {
             Err(StorageError::UnsupportedVersion { found: found @ 1..FORMAT_VERSION, .. }) => {
                 read_version(found)
             }
-            Err(StorageError::Damaged { .. }) => Ok(None),
+            Err(error) if error.is_data_loss() => Ok(None),
             result => result,
         }
     }

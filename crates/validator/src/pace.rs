@@ -27,12 +27,12 @@ struct EpochPace {
     sealable_round: Round,
     /// From this time on, a batch is sealed even without bundles.
     clock_due_us: u64,
-    /// The highest round with a step that did not wait for the tick.
+    /// The highest round with a step that did not wait for the step interval.
     early_step_round: Round,
     /// The round of the latest poll, and whether the validator entered it late.
     seen_round: Round,
     is_late: bool,
-    /// Until this time, an intermittent validator takes no step that has neither a vote nor a header share.
+    /// Until this time, a late validator takes no step that has neither a vote nor a header share.
     rejoin_end_us: u64,
     /// When the latest message arrived.
     received_at_us: u64,
@@ -44,10 +44,6 @@ impl Pace {
     pub fn new(timing: TimingPolicy) -> Self {
         let epoch = EpochPace::default();
         Self { timing, epoch, flushed_at_us: 0, execution_wait_end_us: 0, busy_until_us: 0 }
-    }
-
-    pub fn set_timing(&mut self, timing: TimingPolicy) {
-        self.timing = timing;
     }
 
     pub fn enter_epoch(&mut self) {
@@ -73,6 +69,11 @@ impl Pace {
         }
     }
 
+    /// Returns whether a silence of all peers has ended within the last step time.
+    pub fn has_returned(&self, now_us: u64) -> bool {
+        self.epoch.silence_end.is_some_and(|(end_us, _)| now_us < end_us + self.timing.step_us)
+    }
+
     pub fn record_restart_query(&mut self, now_us: u64) {
         self.busy_until_us = now_us + BUSY_AFTER_QUERY_US;
     }
@@ -95,7 +96,10 @@ impl Pace {
         };
         epoch.seen_round = round;
         epoch.is_late = is_intermittent || epoch.silence_end.is_some_and(has_missed_start);
-        epoch.rejoin_end_us = now_us + if is_intermittent { self.timing.rejoin_wait_us } else { 0 };
+        // Peers answer its first frame with all that it has missed, which would delay its vote.
+        let wait_us =
+            if is_intermittent { self.timing.rejoin_wait_us } else { self.timing.collection_us };
+        epoch.rejoin_end_us = now_us + if epoch.is_late { wait_us } else { 0 };
     }
 
     /// Returns whether the validator entered the round late, and has sent nothing in it.
@@ -116,7 +120,7 @@ impl Pace {
         }
     }
 
-    /// One step a round need not wait for the tick: a vote for a block that has f + 1 votes, which
+    /// One step a round need not wait for the step interval: a vote for a block that has f + 1 votes, which
     /// may be the last that its notarization needs.
     pub fn is_early_step_due(&self, consensus: &Consensus) -> bool {
         self.epoch.early_step_round != consensus.get_round()
@@ -127,12 +131,12 @@ impl Pace {
         self.epoch.early_step_round = round;
     }
 
-    /// Starts the tick after a step with `messages`, and permits the batch that may leave with them.
-    /// The tick counts from when the step was allowed, so the step after a slow one need not wait.
-    pub fn record_step(&mut self, now_us: u64, messages: &[ConsensusMessage]) {
+    /// Starts `interval_us` after a step with `messages`, and permits the batch that may leave with them.
+    /// It counts from when the step was allowed, so the step after a slow one need not wait.
+    pub fn record_step(&mut self, now_us: u64, interval_us: u64, messages: &[ConsensusMessage]) {
         let epoch = &mut self.epoch;
         epoch.stepped_at_us = now_us;
-        epoch.next_step_us = (epoch.next_step_us.min(now_us) + self.timing.tick_us).max(now_us);
+        epoch.next_step_us = (epoch.next_step_us.min(now_us) + interval_us).max(now_us);
         for message in messages {
             match message {
                 ConsensusMessage::Proposal(proposal) => {
@@ -190,10 +194,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_one_step_after_a_slow_one_precedes_its_tick() {
+    fn only_one_step_after_a_slow_one_precedes_its_interval() {
         let mut pace = Pace::new(TimingPolicy::new(Timing::from_round_trip(30)));
         let next_times_ms = [100, 100, 125, 160, 175].map(|now_ms| {
-            pace.record_step(1000 * now_ms, &[]);
+            pace.record_step(1000 * now_ms, 25_000, &[]);
             pace.get_next_step_us() / 1000
         });
         assert_eq!(next_times_ms, [100, 125, 150, 175, 200]);

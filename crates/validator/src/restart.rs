@@ -315,10 +315,6 @@ impl Restart {
         }
     }
 
-    pub fn set_timing(&mut self, timing: &TimingPolicy) {
-        self.abstention_timeout_us = compute_abstention_timeout_us(timing);
-    }
-
     /// Asks the new committee, unless the validator signs and its log is known to be complete. Like
     /// a recovery, an abstention that ended past `boundary_round` does not cover the new epoch.
     pub fn enter_epoch(&mut self, quorum: usize, nonce: u128, boundary_round: Round) {

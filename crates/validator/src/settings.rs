@@ -8,6 +8,8 @@ use pelham_types::{Timing, TimingPolicy};
 pub struct Settings {
     /// The timeouts.
     pub timing: TimingPolicy,
+    /// The least mean time between two steps, while CPU time is ample. It is at most the tick.
+    pub min_step_interval_us: u64,
     /// The store's cache sizes and checkpoint intervals.
     pub store: StoreConfig,
     /// The size of the vote log's segments, which are its unit of truncation.
@@ -19,6 +21,7 @@ impl Settings {
     pub fn from_timing(timing: Timing) -> Self {
         Self {
             timing: TimingPolicy::new(timing),
+            min_step_interval_us: timing.tick_ms * 1000,
             store: StoreConfig::default(),
             vote_segment_bytes: 8 << 20,
         }

@@ -3,7 +3,7 @@
 //! A share needs a *header* that is correct for its block, and a *reason* to sign for that block.
 //!
 //! - A header is correct if this validator computed it, tentatively or not, or if f + 1 validators
-//!   signed it, because one of them is honest. Without the second source, certificates would stop
+//!   signed or sent it, because one of them is honest. Without the second source, certificates would stop
 //!   whenever the attacker swaps a current validator for one that is behind on execution.
 //! - The reason for a [`ShareKind::Final`] share is that the block is known to be finalized. The
 //!   reason for a [`ShareKind::Early`] share is this validator's own finalize vote for the block.

@@ -12,7 +12,7 @@ use pelham_types::{Cryptography, FullBlock, Height, Network, ValidatorIndex};
 
 use crate::{
     MirrorMemory, Settings, StartMode, VOTE_LOG_NAME, Validator, ValidatorError,
-    directory::{replace_batch_log, replace_vote_log},
+    directory::{recover_batch_log, replace_vote_log},
     log::{BatchLog, BatchPositions, Manifest, Record, ReplayPositions, VoteLog, migration},
     network_restart::LogTail,
     owner::{Owner, Ownership, claim_directory},
@@ -83,30 +83,36 @@ impl Validator {
     }
 }
 
-/// Checks the directory's owner and replays its logs, which are replaced if they are unusable. A
-/// new batch log makes the vote log unusable too. A new vote log keeps the batches and the store.
+/// Checks the directory's owner and replays its logs. An unusable vote log is replaced, and so is the
+/// vote log of a damaged batch log. Both keep the batches and the store.
 pub(crate) fn open_directory(
     setup: &ValidatorSetup,
     is_tail_needed: bool,
 ) -> Result<OpenDirectory, ValidatorError> {
     for _ in [LOG_NAME, VOTE_LOG_NAME] {
-        match replay_directory(setup, is_tail_needed) {
-            Err(ValidatorError::Storage(
-                ref error @ (StorageError::Missing { ref file }
-                | StorageError::Damaged { ref file, .. }),
-            )) => {
-                tracing::warn!(%error, "the log is unusable; recovering from peers");
-                match file.starts_with(VOTE_LOG_NAME) {
-                    true => replace_vote_log(&setup.file_system)?,
-                    false => replace_batch_log(&setup.file_system)?,
-                }
+        let result = match replay_directory(setup, is_tail_needed) {
+            // Only a repeated I/O error shows an unreadable sector.
+            Err(ValidatorError::Storage(error @ StorageError::Io { .. }))
+                if error.is_data_loss() =>
+            {
+                replay_directory(setup, is_tail_needed)
             }
-            // Only a rebuilt store replays archived segments.
-            Err(ValidatorError::Storage(error)) if error.is_damage() => {
-                tracing::warn!(%error, "the log is unusable; recovering from peers");
-                replace_batch_log(&setup.file_system)?;
-            }
-            result => return result,
+            result => result,
+        };
+        let Err(ValidatorError::Storage(error)) = &result else { return result };
+        let file = match error {
+            StorageError::Missing { file } => file,
+            // Only a rebuilt store or an unfinished catch-up replays archived segments.
+            StorageError::Archive(_) if error.is_damage() => LOG_NAME,
+            error => error.get_unreadable_file().unwrap_or_default(),
+        };
+        if !file.starts_with(VOTE_LOG_NAME) && !file.starts_with(LOG_NAME) {
+            return result;
+        }
+        tracing::warn!(%error, "the log is unusable; recovering from peers");
+        match file.starts_with(VOTE_LOG_NAME) {
+            true => replace_vote_log(&setup.file_system)?,
+            false => recover_batch_log(setup, error)?,
         }
     }
     replay_directory(setup, is_tail_needed)

@@ -37,6 +37,8 @@ pub struct LeakyNode {
     read_clock_us: fn(Now) -> u64,
     /// Frames in order, each with its earliest time.
     held: VecDeque<(u64, Transmission)>,
+    /// That of the validator's last output. A gateway takes a lower one for a handover, and refuses its queue.
+    round: Round,
     own_proposal: Option<Arc<Proposal>>,
     /// The peers that announced a round in place of proposing in it.
     abstainers: Vec<(ValidatorIndex, Round)>,
@@ -50,8 +52,17 @@ impl LeakyNode {
         has_low_tag: TagOracle,
         read_clock_us: fn(Now) -> u64,
     ) -> Self {
-        let (held, own_proposal, abstainers) = Default::default();
-        Self { validator, control, has_low_tag, read_clock_us, held, own_proposal, abstainers }
+        let (held, round, own_proposal, abstainers) = Default::default();
+        Self {
+            validator,
+            control,
+            has_low_tag,
+            read_clock_us,
+            held,
+            round,
+            own_proposal,
+            abstainers,
+        }
     }
 
     /// Applies the leak, and returns the time at which the frame leaves.
@@ -105,10 +116,11 @@ impl Node for LeakyNode {
     }
 
     fn poll_output(&mut self, now: Now) -> Result<Output, ValidatorError> {
-        let mut output = Output::default();
+        let mut output = Output { round: self.round, ..Output::default() };
         if self.held.is_empty() {
             self.count_abstainers(now);
             output = self.validator.poll_output(now)?;
+            self.round = output.round;
         }
         for mut transmission in std::mem::take(&mut output.transmissions) {
             let send_at_us = self.apply_leak(now, &mut transmission);

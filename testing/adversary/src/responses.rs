@@ -26,6 +26,7 @@ pub fn create_message_filter(
             None
         }
         ServerMessage::Outcomes(_)
+        | ServerMessage::BundleOutcomes(_)
         | ServerMessage::PushedPayloads(_)
         | ServerMessage::Announcement { sequence: 1.., .. }
         | ServerMessage::AccountEntries(_)

@@ -14,7 +14,9 @@ use pelham_cluster::Cluster;
 use pelham_config::{ValidatorConfig, load_genesis, load_secret, save_genesis};
 use pelham_crypto::ring::RingSecretKey;
 use pelham_storage::DiskFileSystem;
-use pelham_types::{Currency, MemberSet, Network, Timing, ValidatorIndex, ValidatorKeys};
+use pelham_types::{
+    Currency, CurrencyCode, MemberSet, Network, Timing, ValidatorIndex, ValidatorKeys,
+};
 use pelham_validator::create_first_log;
 
 use crate::{
@@ -328,7 +330,10 @@ fn update_genesis(
     let balances = match &scenario.load.balances {
         Some(path) => read_balances(path, genesis.members.len())?,
         None => {
-            let codes: Vec<_> = genesis.currencies.iter().map(|currency| currency.code).collect();
+            let mut codes: Vec<_> =
+                genesis.currencies.iter().map(|currency| currency.code).collect();
+            let added_indexes = codes.len() as u8..scenario.load.shape.currencies.unwrap_or(0);
+            codes.extend(added_indexes.map(|index| CurrencyCode([b'Z', b'Z', b'A' + index])));
             build_default_balances(genesis.members.len(), &codes)
         }
     };

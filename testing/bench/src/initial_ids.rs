@@ -49,7 +49,7 @@ fn copy_store(source: &Path, destination: &Path) -> Result<()> {
         names.extend(entry?.file_name().into_string().ok().filter(|x| x.starts_with(STORE_PREFIX)));
     }
     let is_id_segment =
-        |name: &&String| name.starts_with(ID_CHAIN_PREFIX) && !name.ends_with(".format");
+        |name: &&String| name.starts_with(ID_CHAIN_PREFIX) && !name.contains(".format");
     let last_id_segment = names.iter().filter(is_id_segment).max();
     for name in &names {
         let (from, to) = (source.join(name), destination.join(name));

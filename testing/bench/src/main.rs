@@ -6,7 +6,7 @@
 //! | `deployment`, `fleet`, `child` | the cluster's files, its processes, and a process's hooks |
 //! | `faults`, `attack` | scripted faults, and the attackers that silence validators |
 //! | `probe`, `leak` | round marks from the validators, and the search for the proposer |
-//! | `stages` | the split of a transfer's latency |
+//! | `stages` | the split of a transfer's latency, and each validator's trace of its rounds |
 //! | `check` | the replay through an independent model, and the comparison of validators |
 //! | `session`, `record`, `report` | one machine's run, its mergeable result, and the figures |
 //! | `promises` | the verdict on each promise, from the figures |

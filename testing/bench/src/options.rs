@@ -78,6 +78,8 @@ pub enum Interface {
     Library,
     /// One pacs.008 for each transfer, through each bank's connector. By default all creditors read
     Iso20022,
+    /// Like iso20022, but debtors submit their pacs.008 through the library, to measure the streams alone
+    Iso20022Streams,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -159,6 +161,9 @@ pub struct TuningOptions {
     /// Threads that run the clients [default: one for each core in `node`, else a quarter of that]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     pub client_threads: Option<u16>,
+    /// First write to this much memory for each validator, because a fresh virtual machine's pages are slow
+    #[arg(long, value_name = "MIB")]
+    pub prefault_mib: Option<u16>,
 }
 
 /// How the results are presented.
@@ -168,6 +173,9 @@ pub struct OutputOptions {
     /// Print one JSON object
     #[arg(long)]
     pub json: bool,
+    /// Also print where the time went, as Markdown tables
+    #[arg(long, conflicts_with = "json")]
+    pub phases: bool,
     /// Write the capture's labelled per-round features as CSV
     #[arg(long, value_name = "FILE")]
     pub features: Option<PathBuf>,

@@ -18,14 +18,14 @@ pub enum Verdict {
 
 /// A promise, its verdict, and the figures that decide it.
 pub struct Promise {
-    statement: &'static str,
+    pub statement: &'static str,
     pub verdict: Verdict,
-    evidence: String,
+    pub evidence: String,
 }
 
 impl Verdict {
     /// A counterexample decides by itself. Its absence counts only in a sufficient run.
-    fn decide(has_counterexample: bool, is_run_sufficient: bool) -> Self {
+    pub fn decide(has_counterexample: bool, is_run_sufficient: bool) -> Self {
         match (has_counterexample, is_run_sufficient) {
             (true, _) => Self::Broken,
             (false, true) => Self::Held,

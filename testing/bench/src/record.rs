@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeMap, fs, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use miniz_oxide::{deflate::compress_to_vec_zlib, inflate::decompress_to_vec_zlib};
 use pelham_types::{AccountId, Digest, MemberSet, ValidatorIndex, wire};
 
 use crate::{
@@ -19,7 +20,8 @@ use crate::{
 };
 
 /// A name and a format version.
-const FILE_HEADER: &[u8] = b"pelham-bench result 5\n";
+const FILE_HEADER: &[u8] = b"pelham-bench result 6\n";
+const COMPRESSION_LEVEL: u8 = 6;
 
 /// What the records of one run have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,6 +30,7 @@ pub struct RunSetup {
     /// The Unix time at which the load started.
     pub start_us: u64,
     pub validator_count: usize,
+    pub quorum: usize,
     pub byzantine_count: usize,
     pub silenced_count: usize,
     pub flooding_banks: MemberSet,
@@ -88,7 +91,8 @@ pub struct Record {
 
 impl Record {
     pub fn save(&self, path: &Path) -> Result<()> {
-        fs::write(path, [FILE_HEADER, &wire::to_bytes(self)].concat())
+        let body = compress_to_vec_zlib(&wire::to_bytes(self), COMPRESSION_LEVEL);
+        fs::write(path, [FILE_HEADER, &body].concat())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -96,8 +100,9 @@ impl Record {
         let decode_file = || -> Result<Self> {
             let bytes = fs::read(path)?;
             let body =
-                bytes.strip_prefix(FILE_HEADER).context("it is not a version 4 result file")?;
-            Ok(borsh::from_slice(body)?)
+                bytes.strip_prefix(FILE_HEADER).context("it is not a version 6 result file")?;
+            let body = decompress_to_vec_zlib(body).map_err(|error| anyhow!("{error}"))?;
+            Ok(borsh::from_slice(&body)?)
         };
         decode_file().with_context(|| format!("cannot read {}", path.display()))
     }
@@ -109,7 +114,7 @@ impl Record {
         self.validators = self.validators.iter().chain(other.validators.iter()).collect();
         self.load.merge_from(&other.load);
         self.flooding_bank_load.merge_from(&other.flooding_bank_load);
-        self.stages.merge_from(&other.stages);
+        self.stages.merge_from(other.stages);
         for (creditor, summary) in &other.deliveries {
             self.deliveries.entry(*creditor).or_default().merge_from(summary);
         }

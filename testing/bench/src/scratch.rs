@@ -102,7 +102,7 @@ pub fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn find_disk_directory() -> PathBuf {
+pub fn find_disk_directory() -> PathBuf {
     let is_on_disk = |path: &PathBuf| {
         statfs(path).is_ok_and(|file_system| file_system.filesystem_type() != TMPFS_MAGIC)
     };

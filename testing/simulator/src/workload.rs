@@ -6,7 +6,7 @@ use pelham_crypto::signature::SigningKey;
 use pelham_execution::{ExecutedBlock, PayloadCommitment};
 use pelham_types::{
     AccountId, Action, Bundle, EncodedBundle, Height, Instruction, Network, OPERATOR, Operation,
-    Outcome, ProposedAction, TransferId, client_protocol::Cursor,
+    Outcome, ProposedAction, TransferId, ValidatorIndex, client_protocol::Cursor,
 };
 use rand::{Rng, seq::IndexedRandom};
 
@@ -17,6 +17,8 @@ struct PendingBundle {
     payloads: Vec<u8>,
     submitted_at_us: Option<u64>,
     resubmit_at_us: u64,
+    /// The last gateway that accepted it.
+    gateway: Option<ValidatorIndex>,
 }
 
 /// The clients of all members.
@@ -95,8 +97,14 @@ impl Workload {
         }
         self.deferred_payments.extend_bundle(debtor, &mut instructions);
         let encoded = self.sign_bundle(debtor, instructions, &payloads);
-        let (submitted_at_us, resubmit_at_us) = (None, now_us);
-        self.pending.push(PendingBundle { encoded, payloads, submitted_at_us, resubmit_at_us });
+        let (submitted_at_us, resubmit_at_us, gateway) = (None, now_us, None);
+        self.pending.push(PendingBundle {
+            encoded,
+            payloads,
+            submitted_at_us,
+            resubmit_at_us,
+            gateway,
+        });
     }
 
     /// Creates the operator's bundle for `operation`.
@@ -114,6 +122,7 @@ impl Workload {
             payloads,
             submitted_at_us: None,
             resubmit_at_us: 0,
+            gateway: None,
         });
     }
 
@@ -151,16 +160,17 @@ impl Workload {
         self.certified.choose(rng).cloned()
     }
 
-    /// Offers each due bundle to `submit`, which returns whether a gateway accepted it.
+    /// Offers each due bundle and its last gateway to `submit`, which returns the gateway that accepted it.
     pub fn submit_bundles(
         &mut self,
         now_us: u64,
-        mut submit: impl FnMut(Arc<EncodedBundle>) -> bool,
+        mut submit: impl FnMut(Arc<EncodedBundle>, Option<ValidatorIndex>) -> Option<ValidatorIndex>,
     ) {
         let mut all_pending = std::mem::take(&mut self.pending);
         for pending in all_pending.iter_mut().filter(|pending| pending.resubmit_at_us <= now_us) {
             self.remove_certified_ids(pending);
-            if submit(pending.encoded.clone()) {
+            if let Some(gateway) = submit(pending.encoded.clone(), pending.gateway) {
+                pending.gateway = Some(gateway);
                 pending.submitted_at_us.get_or_insert(now_us);
                 pending.resubmit_at_us = now_us + self.resubmit_interval_us;
             }

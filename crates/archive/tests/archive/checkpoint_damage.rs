@@ -30,7 +30,7 @@ fn remove_last_segment(disk: &MemoryFileSystem, name: &str) {
 }
 
 #[test]
-fn store_continues_during_an_archive_outage_and_a_pass_restores_the_damage() {
+fn store_continues_during_an_archive_outage_and_the_fetcher_restores_the_damage() {
     let (disk, backend, _) = create_archived_ledger(200);
     let (intact, objects) = (disk.take_snapshot(), backend.objects.lock().clone());
     for (name, apply_damage) in NAMES.into_iter().flat_map(|name| {
@@ -59,7 +59,7 @@ fn store_continues_during_an_archive_outage_and_a_pass_restores_the_damage() {
 }
 
 #[test]
-fn only_truncated_files_are_rebuilt_from_a_working_archive() {
+fn start_keeps_its_checkpoint_although_the_archive_could_rebuild_the_history() {
     let (disk, backend, _) = create_archived_ledger(200);
     let intact = disk.take_snapshot();
     let get_start_height =
@@ -68,5 +68,5 @@ fn only_truncated_files_are_rebuilt_from_a_working_archive() {
     assert_eq!(get_start_height(), 200);
     disk.restore_snapshot(&intact);
     remove_last_segment(&disk, NAMES[0]);
-    assert_eq!(get_start_height(), 0);
+    assert_eq!(get_start_height(), 200);
 }

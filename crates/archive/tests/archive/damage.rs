@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pelham_archive::testing::{ArchiveFault, MemoryBackend};
-use pelham_execution::{find_history_damage, testing::TestChain};
+use pelham_execution::{ScrubContext, Scrubber, testing::TestChain};
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem};
 
@@ -101,11 +101,13 @@ fn damaged_index_is_rebuilt_after_a_restored_object_and_during_an_outage() {
 fn lost_copy_is_restored_again() {
     let (disk, backend) = create_restored_ledger();
     let restored = disk.take_snapshot();
-    let damages: [fn(&MemoryFileSystem); 4] = [
-        |disk| disk.remove_file("store.history.restored.locations").unwrap(),
-        |disk| disk.remove_file("store.history.restored.progress").unwrap(),
-        |disk| assert!(disk.corrupt_byte("store.history.restored.progress", 20)),
-        |disk| _ = disk.create_file("store.history.restored.locations", Access::Buffered).unwrap(),
+    let damages: [fn(&MemoryFileSystem); 3] = [
+        |disk| disk.remove_file("store.history.backfill.summaries").unwrap(),
+        |disk| _ = disk.create_file("store.history.backfill.records", Access::Buffered).unwrap(),
+        |disk| {
+            disk.remove_file("store.history.backfill.progress").unwrap();
+            disk.remove_file("store.history.backfill.progress.copy").unwrap();
+        },
     ];
     for apply_damage in damages {
         disk.restore_snapshot(&restored);
@@ -129,7 +131,9 @@ fn new_repair_log_inherits_no_lost_segments() {
         backend.objects.lock().retain(|key, _| !key.contains("repair.log.00000000.segment"));
         assert_eq!(process.scan_archive(&backend).unwrap(), 1);
         restore_all_data(&process, &backend);
-        assert!(disk.corrupt_byte("store.repair.progress", 10));
+        for name in ["store.repair.log.format", "store.repair.log.format.copy"] {
+            assert!(disk.corrupt_byte(name, 10));
+        }
         process = Process::open(&disk, backend.clone()).unwrap();
     }
     assert!(process.has_local_file("damaged-store.repair.log.format.catalog"));
@@ -318,9 +322,10 @@ fn damage_at_either_end_of_any_history_segment_is_found_before_its_move() {
                     let file = disk.open_file(&name, Access::Buffered).unwrap();
                     let mut bytes = vec![0; file.get_length().unwrap() as usize];
                     file.read_exact_at(&mut bytes, 0).unwrap();
+                    let store = &process.validator.store;
                     let find_damage = || {
-                        find_history_damage(process.file_system.clone(), &series.name, index)
-                            .unwrap()
+                        store.verify_history_segment(&name).unwrap();
+                        store.has_unrestored_data().then_some(())
                     };
                     // No read uses the slot of the snapshot's height, or the zeros at the ends.
                     if name == "store.history.backfill.certificates" {
@@ -331,9 +336,13 @@ fn damage_at_either_end_of_any_history_segment_is_found_before_its_move() {
                         file.write_all_at(&[!bytes[offset]], offset as u64).unwrap();
                         assert!(find_damage().is_some(), "offset {offset} of {name}");
                         file.write_all_at(&[bytes[offset]], offset as u64).unwrap();
+                        assert_eq!(process.validator.restore_history(&CHAIN).unwrap(), 0);
                     }
                     assert!(find_damage().is_none(), "{name}");
-                    process.archiver.move_sealed_segments(series, index..index + 1).unwrap();
+                    process
+                        .archiver
+                        .move_sealed_segments(series, index..index + 1, Some(store))
+                        .unwrap();
                     segment_count += 1;
                 }
             }
@@ -357,4 +366,48 @@ fn damage_that_an_offline_move_has_found_survives_a_failed_start() {
     let mut process = Process::open(&disk, backend.clone()).unwrap();
     process.move_segments().unwrap();
     assert!(process.validator.store.has_unrestored_data(), "the damage is not reported");
+}
+
+#[test]
+fn local_scan_reads_the_local_files_of_old_heights() {
+    let (disk, backend, _) = create_archived_ledger(900);
+    let intact = disk.take_snapshot();
+    for name in ["store.history.ids", "store.history.summaries", "store.history.records"] {
+        disk.restore_snapshot(&intact);
+        assert!(disk.corrupt_byte(name, 300), "{name}");
+        let store = Process::open(&disk, backend.clone()).unwrap().validator.store;
+        let mut scrubber = Scrubber::new(store.clone());
+        // This disables the reads of whole heights by the local scan. The full one is much slower.
+        let context = ScrubContext { now_seconds: 1, local_bytes: 0, archived_bytes: 1 };
+        while !scrubber.is_local_scan_finished() {
+            assert!(scrubber.run_step(context).is_empty());
+        }
+        assert_eq!(store.damage.list_unrestored_files(), [name]);
+    }
+}
+
+#[test]
+fn any_local_file_of_the_store_may_be_missing_or_truncated() {
+    let (disk, backend, mut process) = create_archived_ledger(100);
+    process.execute_to(200).unwrap();
+    drop(process);
+    let (intact, objects) = (disk.take_snapshot(), backend.objects.lock().clone());
+    let mut names = disk.list_files().unwrap();
+    names.retain(|name| name.starts_with("store.h") && !name.contains(".format"));
+    for (name, is_removed) in names.iter().flat_map(|name| [(name, true), (name, false)]) {
+        disk.restore_snapshot(&intact);
+        backend.objects.lock().clone_from(&objects);
+        let file = disk.open_file(name, Access::Buffered).unwrap();
+        match is_removed {
+            true => disk.remove_file(name).unwrap(),
+            false => file.set_length(file.get_length().unwrap() / 2 + 1).unwrap(),
+        }
+        let mut process = Process::open(&disk, backend.clone()).unwrap();
+        assert_eq!(process.validator.store.get_executed_height(), 200, "{name}");
+        // A move of the summaries uses their file of heights.
+        process.execute_to(if name == "store.heights.summaries" { 1300 } else { 220 }).unwrap();
+        process.move_segments().unwrap();
+        restore_all_data(&process, &backend);
+        process.check_heights(1..=220).expect(name);
+    }
 }

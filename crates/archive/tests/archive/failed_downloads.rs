@@ -14,6 +14,7 @@ use pelham_archive::{
     s3_server::{S3Server, SECRET_KEY, ServerFault},
     testing::{ArchiveFault, MemoryBackend},
 };
+use pelham_execution::{ScrubContext, Scrubber};
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::ArchiveFailure;
 
@@ -118,14 +119,23 @@ fn finish_pass(importer: &mut ChunkImporter) {
 #[test]
 fn downloads_that_all_break_are_an_outage_and_no_loss() {
     let (disk, inner, _) = create_archived_ledger(200);
-    for max_bytes in [0, 1, 4000, 33_000] {
+    for max_bytes in [0, 1, 4000, 32_783] {
         let backend = FaultyBackend::new(&inner, ArchiveFailure::Unavailable, move |_, range| {
             range.end - range.start > max_bytes
         });
         let process = Process::open(&disk, backend.clone()).unwrap();
         let mut scanner = create_scanner(&process);
-        let failure_count = run_steps(&mut scanner, 400);
+        let mut scrubber = Scrubber::new(process.validator.store.clone());
+        let context = ScrubContext { archived_bytes: 1, ..Default::default() };
+        let mut run_step = || {
+            scrubber.run_step(context);
+            scanner.run_step().is_err()
+        };
+        // The first steps read local heights.
+        (0..20).for_each(|_| _ = run_step());
+        let failure_count = (0..400).filter(|_| run_step()).count();
         assert_eq!((scanner.get_loss_count(), failure_count), (0, 400), "max_bytes = {max_bytes}");
+        assert!(!process.validator.store.has_unrestored_data());
         backend.clear_fault();
         run_steps(&mut scanner, 151);
         assert!(!process.validator.store.archive.is_unreachable());
@@ -134,7 +144,8 @@ fn downloads_that_all_break_are_an_outage_and_no_loss() {
 
 #[test]
 fn object_with_one_unreadable_byte_is_lost() {
-    for offset in [0, 1, 511, 20_001, 32_767, 32_768, 33_295] {
+    // No height depends on an object's header of 512 bytes.
+    for offset in [512, 513, 20_001, 32_767, 32_768, 33_295] {
         let (disk, inner, _) = create_archived_ledger(200);
         let broken_key = find_segment_key(&inner, 2);
         let backend = FaultyBackend::new(&inner, ArchiveFailure::Unavailable, move |key, range| {
@@ -145,22 +156,16 @@ fn object_with_one_unreadable_byte_is_lost() {
     }
 }
 
-/// See `journal/deferred-checks-prolonged-an-outage.md`.
 #[test]
-#[should_panic(expected = "the scan reports an outage and misses the deleted object")]
-fn known_issue_object_whose_download_always_times_out_stops_the_scan() {
+fn object_whose_download_always_times_out_is_lost_and_stops_no_scan() {
     let (disk, inner, _) = create_archived_ledger(200);
     let [stalled_key, deleted_key] = [1, 3].map(|index| find_segment_key(&inner, index));
     inner.objects.lock().remove(&deleted_key);
-    let run_scan = |backend: Arc<dyn ArchiveBackend>| {
-        let process = Process::open(&disk, backend).unwrap();
-        run_steps(&mut create_scanner(&process), 600);
-        let archive = &process.validator.store.archive;
-        (archive.is_unreachable(), archive.count_lost_segments())
-    };
-    let result = run_scan(stall_object(&inner, stalled_key, 1000));
-    assert_eq!(run_scan(inner), (false, 1));
-    assert_ne!(result, (true, 0), "the scan reports an outage and misses the deleted object");
+    let process = Process::open(&disk, stall_object(&inner, stalled_key, 1000)).unwrap();
+    assert_eq!(process.scan_archive(&inner).unwrap(), 2);
+    process.validator.restore_history(&CHAIN).unwrap();
+    process.repair_chunks();
+    process.check_all_data(200);
 }
 
 #[test]
@@ -174,31 +179,20 @@ fn probe_of_a_network_restart_passes_a_stalled_object() {
 }
 
 #[test]
-fn stalled_object_is_restored_after_its_removal() {
-    let (disk, inner, _) = create_archived_ledger(200);
-    let stalled_key = find_segment_key(&inner, 1);
-    let process = Process::open(&disk, stall_object(&inner, stalled_key.clone(), 1000)).unwrap();
-    let mut scanner = create_scanner(&process);
-    assert!(run_steps(&mut scanner, 100) > 0);
-    inner.objects.lock().remove(&stalled_key);
-    run_steps(&mut scanner, 151);
-    assert!(!process.validator.store.archive.is_unreachable());
-    process.validator.restore_history(&CHAIN).unwrap();
-    process.repair_chunks();
-    process.check_all_data(200);
-}
-
-/// See `journal/stalled-object.md`.
-#[test]
-#[should_panic(expected = "the pass waits for the stalled object")]
-fn known_issue_stalled_object_blocks_the_restoration_of_another() {
+fn stalled_object_that_is_not_yet_lost_blocks_no_restoration_of_another() {
     let (disk, inner, _) = create_archived_ledger(200);
     let [stalled_key, deleted_key] = [1, 5].map(|index| find_segment_key(&inner, index));
     inner.objects.lock().remove(&deleted_key);
     let process = Process::open(&disk, stall_object(&inner, stalled_key, 1000)).unwrap();
     assert_unavailable(create_scanner(&process).probe_segments(|| false));
-    let result = process.validator.restore_history(&CHAIN);
-    assert!(result.is_ok(), "the pass waits for the stalled object");
+    let count_unreadable = || (1..=200).filter(|x| process.check_heights(*x..=*x).is_err()).count();
+    let initial_count = count_unreadable();
+    // Some heights next to the stalled object stay suspect.
+    _ = process.validator.restore_history(&CHAIN);
+    assert!(count_unreadable() < initial_count);
+    (1..=200)
+        .filter_map(|x| process.check_heights(x..=x).err())
+        .for_each(|x| assert_unavailable::<()>(Err(x)));
 }
 
 #[test]
@@ -307,8 +301,11 @@ fn move_reports_damaged_records_whichever_read_of_a_summary_fails_once() {
     let sealed_counts = process.validator.store.count_sealed_segments().unwrap();
     let [(summaries, summary_count), (records, _)] = ["summaries", "records"]
         .map(|suffix| sealed_counts.iter().find(|(x, _)| x.name.ends_with(suffix)).unwrap());
-    process.archiver.move_sealed_segments(summaries, 0..*summary_count).unwrap();
-    process.archiver.move_sealed_segments(records, 0..1).unwrap();
+    process
+        .archiver
+        .move_sealed_segments(summaries, 0..*summary_count, Some(&process.validator.store))
+        .unwrap();
+    process.archiver.move_sealed_segments(records, 0..1, Some(&process.validator.store)).unwrap();
     drop(process);
     assert!(disk.corrupt_byte(&records.get_file_name(1), 1000));
     let snapshot = disk.take_snapshot();
@@ -323,7 +320,7 @@ fn move_reports_damaged_records_whichever_read_of_a_summary_fails_once() {
             });
             let Process { mut archiver, validator, file_system } =
                 Process::open(&disk, backend).unwrap();
-            archiver.move_sealed_segments(records, 1..2).unwrap();
+            archiver.move_sealed_segments(records, 1..2, Some(&validator.store)).unwrap();
             file_system.report_damage(&validator.store).unwrap();
             assert!(validator.store.has_unrestored_data(), "read {failing_read_number} has failed");
         }

@@ -125,7 +125,7 @@ fn a_record_that_resolves_to_other_bundles_is_not_imported() {
         let result = store.get_chunk_repair().import_chunks(
             LOG_NAME,
             &log.get_reader(),
-            LogPosition::START,
+            LogPosition::START..log.get_synced_position(),
             LAST_HEIGHT,
         );
         assert_eq!(result.unwrap(), expected_count);
@@ -146,8 +146,12 @@ fn repaired_chunks_of_abandoned_blocks_are_not_imported() {
 
     let (name, start) = (CHUNK_LOG_NAMES[1], LogPosition::START);
     let log = LogReader::open(old_disk, name, start, |_, _| ()).unwrap();
-    let count =
-        process.validator.store.get_chunk_repair().import_chunks(name, &log, start, LAST_HEIGHT);
+    let count = process.validator.store.get_chunk_repair().import_chunks(
+        name,
+        &log,
+        start..log.get_synced_position(),
+        LAST_HEIGHT,
+    );
     let common_count: usize = (1..=30).map(|height| CHAIN.get_block(height).batches.len()).sum();
     assert_eq!(count.unwrap(), common_count);
     assert!(list_chunkless_heights(&process)[0] > 30);

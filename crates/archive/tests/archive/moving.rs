@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use pelham_archive::{
-    ArchiveOwner, ArchivedFileSystem, Archiver, measure_hot_bytes,
+    ArchiveOwner, ArchivedFileSystem, Archiver, measure_hot_bytes, measure_id_bytes,
     testing::{ArchiveFault, MemoryBackend},
 };
 use pelham_execution::{
@@ -40,6 +40,12 @@ fn directory_stays_under_its_limit_and_every_height_stays_readable() {
         process.move_segments().unwrap();
     }
     assert!(process.file_system.get_archived_bytes() > MAX_HOT_BYTES);
+    let measure_file =
+        |name: &String| disk.open_file(name, Access::Buffered).unwrap().get_allocated_bytes();
+    let total_bytes: u64 = disk.list_files().unwrap().iter().flat_map(measure_file).sum();
+    let id_bytes = measure_id_bytes(&process.file_system).unwrap();
+    assert!(id_bytes > 0);
+    assert_eq!(id_bytes + measure_hot_bytes(&process.file_system).unwrap(), total_bytes);
     drop(process);
     let mut process = Process::open(&disk, backend).unwrap();
     process.move_segments().unwrap();
@@ -113,7 +119,7 @@ fn outage_stops_only_moves_and_reads_of_old_heights() {
 }
 
 #[test]
-fn damage_to_any_object_is_an_error_that_changes_no_local_file() {
+fn damage_to_any_object_is_an_error_that_ends_with_its_return() {
     let (disk, backend, _) = create_archived_ledger(1400);
     let objects = backend.objects.lock().clone();
     for name in FIRST_SEGMENTS {
@@ -130,11 +136,14 @@ fn damage_to_any_object_is_an_error_that_changes_no_local_file() {
             backend.objects.lock().extend(content.map(|content| (key.clone(), content.into())));
             let process = Process::open(&disk, backend.clone()).unwrap();
             assert_damaged(process.check_heights(1..=20));
-            assert!(!process.validator.store.has_unrestored_data());
+            assert!(process.validator.store.has_unrestored_data());
         }
         backend.objects.lock().insert(key.clone(), object.clone());
     }
-    Process::open(&disk, backend).unwrap().check_heights(1..=20).unwrap();
+    let process = Process::open(&disk, backend).unwrap();
+    process.check_heights(1..=20).unwrap();
+    assert_eq!(process.validator.restore_history(&CHAIN).unwrap(), 0);
+    assert!(!process.validator.store.has_unrestored_data());
 }
 
 #[test]

@@ -305,7 +305,7 @@ fn offline_object_fails_no_read_of_another_and_blocks_no_pass() {
     let Process { validator, file_system, archiver } =
         Process::open(&disk, server.connect_client(SECRET_KEY)).unwrap();
     drop(validator);
-    // With the default limits, the pass saves no progress right after the lost heights.
+    // With the default limits, the fetcher saves no progress right after the lost heights.
     let config = StoreConfig { segment_bytes: Some(SEGMENT_BYTES), ..StoreConfig::default() };
     let validator =
         TestValidator::open(file_system.clone(), CHAIN.network.clone(), OWN_INDEX, config).unwrap();

@@ -1,4 +1,4 @@
-//! The scan finds lost objects, and a pass replaces their data.
+//! The scan finds lost objects, and the fetcher replaces their data.
 
 use std::ops::RangeInclusive;
 
@@ -6,7 +6,7 @@ use pelham_archive::{
     Scanner,
     testing::{ArchiveFault, MemoryBackend},
 };
-use pelham_execution::{ID_CHAIN_NAME, StoreError, testing::audit_directory};
+use pelham_execution::{ID_CHAIN_NAME, Scrubber, StoreError, testing::audit_directory};
 use pelham_storage::Series;
 use pelham_types::{
     AccountId, Height,
@@ -17,11 +17,18 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use crate::{CHAIN, OWN_INDEX, Process, assert_unavailable, create_archived_ledger};
 
 impl Process {
-    /// Runs enough steps for both cursors to reach every object.
+    /// Runs enough steps for the scanner to probe every object, and for the scrubber to read every height.
     pub fn scan_archive(&self, backend: &MemoryBackend) -> Result<u64, StoreError> {
         let (store, object_count) = (&self.validator.store, backend.objects.lock().len());
         let mut scanner = Scanner::new(self.file_system.clone(), store.clone());
-        (0..2 * object_count + 2).try_for_each(|_| scanner.run_step())?;
+        let mut scrubber = Scrubber::new(store.clone());
+        for step_index in 0.. {
+            scanner.run_step()?;
+            if step_index > object_count && scrubber.is_local_scan_finished() {
+                break;
+            }
+            scrubber.run_step(Default::default());
+        }
         Ok(store.archive.count_lost_segments())
     }
 
@@ -146,7 +153,10 @@ fn snapshots_need_no_archive_even_if_an_earlier_release_moved_the_id_chain() {
     };
     let expected = fetch_links_during_outage();
     assert!(matches!(expected, PeerResponse::IdLinks(_)));
-    process.archiver.move_sealed_segments(&Series::from_file_name(ID_CHAIN_NAME), 0..4).unwrap();
+    process
+        .archiver
+        .move_sealed_segments(&Series::from_file_name(ID_CHAIN_NAME), 0..4, None)
+        .unwrap();
     process.validator.store.close_segments();
     assert_eq!(fetch_links_during_outage(), PeerResponse::Unavailable);
     let is_lost = |key: &str| key.contains("ids.part") || key.contains("ids.00000002");
@@ -155,9 +165,9 @@ fn snapshots_need_no_archive_even_if_an_earlier_release_moved_the_id_chain() {
     assert!(fetch_links_during_outage() == expected);
 }
 
-/// The second iteration also covers the logs that the first one's pass has written.
+/// The second iteration also covers the logs that the first one's restoration has written.
 #[test]
-fn unreadable_objects_of_any_series_block_no_pass() {
+fn unreadable_objects_of_any_series_block_no_restoration() {
     let (disk, backend, _) = create_archived_ledger(1700);
     for file_suffix in [".00000001.segment", ".00000000.segment"] {
         let mut keys = Vec::from_iter(backend.objects.lock().keys().cloned());

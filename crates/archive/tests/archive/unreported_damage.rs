@@ -15,7 +15,10 @@ const RECORDS_NAME: &str = "store.history.records";
 fn move_series(process: &mut Process, predicate: impl Fn(&str) -> bool) {
     for (series, count) in process.validator.store.count_sealed_segments().unwrap().iter() {
         if *count > 0 && predicate(&series.name) {
-            process.archiver.move_sealed_segments(series, 0..*count).unwrap();
+            process
+                .archiver
+                .move_sealed_segments(series, 0..*count, Some(&process.validator.store))
+                .unwrap();
         }
     }
 }
@@ -107,7 +110,7 @@ fn damage_survives_a_power_loss_at_any_operation_of_its_move_and_report() {
         let mut process = Process::open(&disk, backend.clone()).unwrap();
         disk.fail_after_operations(Some(operation_count));
         let series = pelham_storage::Series::from_log_name("log");
-        let result = (process.archiver.move_sealed_segments(&series, 0..1))
+        let result = (process.archiver.move_sealed_segments(&series, 0..1, None))
             .and_then(|()| process.file_system.report_damage(&process.validator.store));
         disk.fail_after_operations(None);
         disk.lose_power(operation_count);

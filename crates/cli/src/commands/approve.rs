@@ -99,5 +99,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             arguments.shares.check_shares(&session, activation).await?;
         }
     }
-    submit_action(&session, &file.proposed, None, arguments.receipt.as_deref()).await
+    submit_action(
+        &session,
+        (&file.proposed, &file.part_approvals),
+        None,
+        arguments.receipt.as_deref(),
+    )
+    .await
 }

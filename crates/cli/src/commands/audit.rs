@@ -1,4 +1,4 @@
-//! `pelham audit`: replays a validator's data directory from the genesis.
+//! `pelham audit`: replays a validator's or an observer's data directory from the genesis.
 
 use std::{collections::BTreeMap, fmt, path::PathBuf, sync::Arc};
 
@@ -7,7 +7,7 @@ use pelham_config::{ValidatorConfig, load_network, load_secret};
 use pelham_execution::{Audit, AuditError, AuditReport, StoreError};
 use pelham_runtime::{ArchiveOwner, attach_archive, check_directory_owner};
 use pelham_storage::{ArchiveFailure, DiskFileSystem, StorageError};
-use pelham_types::{CurrencyCode, ValidatorIndex};
+use pelham_types::{CurrencyCode, ValidatorIndex, client_protocol::OBSERVER};
 use serde::Serialize;
 
 use crate::{audit_progress::AuditProgress, exit::Exit, output::Output};
@@ -23,14 +23,17 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", group = "source")]
     config: Option<PathBuf>,
     /// Audit this data directory, such as a backup. Needs no keys.
-    #[arg(long, value_name = "DIR", group = "source", requires_all = ["genesis", "validator"])]
+    #[arg(long, value_name = "DIR", group = "source", requires_all = ["genesis", "owner"])]
     directory: Option<PathBuf>,
     /// The network's genesis file, with --directory.
     #[arg(long, value_name = "FILE", conflicts_with = "config")]
     genesis: Option<PathBuf>,
     /// The validator that wrote the directory, with --directory.
-    #[arg(long, value_name = "INDEX", conflicts_with = "config")]
+    #[arg(long, value_name = "INDEX", group = "owner", conflicts_with = "config")]
     validator: Option<ValidatorIndex>,
+    /// An observer wrote the directory, with --directory.
+    #[arg(long, group = "owner", conflicts_with = "config")]
+    observer: bool,
     /// The archive that holds the directory's old segments, with --directory.
     #[arg(long, value_name = "URL", conflicts_with = "config")]
     archive_url: Option<String>,
@@ -70,12 +73,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             )
         }
         Arguments {
-            directory: Some(path),
-            genesis: Some(genesis),
-            validator: Some(index),
-            archive_url,
-            ..
-        } => (path, genesis, index, archive_url, None),
+            directory: Some(path), genesis: Some(genesis), validator, archive_url, ..
+        } => (path, genesis, validator.unwrap_or(OBSERVER), archive_url, None),
         _ => unreachable!("clap requires one complete source"),
     };
     let network = load_network(&genesis_file)?;

@@ -129,7 +129,7 @@ async fn warn_of_missing_elements(settler: Settler) {
         return;
     }
     let elements = loop {
-        match settler.fetch_elements().await {
+        match settler.begin_submission().fetch_elements().await {
             Ok(elements) => break elements,
             Err(_) => tokio::time::sleep(MAX_CONFIGURATION_AGE).await,
         }

@@ -1,16 +1,17 @@
 //! `pelham fund` and `pelham defund`: the settlement operator changes a member's balance, or the member asks for that.
 
 use anyhow::ensure;
-use pelham_client::TransferResult;
+use pelham_client::Transfer;
 use pelham_iso20022::Funding;
 use pelham_payments::{
-    Terms, check_timeout, open_payments::build_funding_request, settlement::is_already_settled,
+    Terms, check_timeout, open_payments::submit_funding, settlement::is_already_settled,
 };
-use pelham_types::{Action, OPERATOR, derive_transfer_id};
+use pelham_types::{OPERATOR, derive_transfer_id};
 
 use crate::{
     exit::Exit,
-    payment::{PaymentArguments, WaitArguments, settle_transfer},
+    output::start_spinner,
+    payment::{PaymentArguments, WaitArguments},
     proposal::{ProposalArguments, check_reference},
 };
 
@@ -41,60 +42,41 @@ pub enum Direction {
 }
 
 pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<Exit> {
-    let Some(member) = arguments.member.clone() else {
-        return request_funding(arguments, direction).await;
-    };
-    let Arguments { id: reference, payment, proposal, .. } = arguments;
-    let session = payment.client.open_funding_session().await?;
-    let id = derive_transfer_id(&reference);
-    let mut transfer = payment.build_transfer(&session, id, session.find_member(&member)?)?;
-    transfer.amount *= direction as i64;
-    ensure!(
-        proposal.file.is_none() || transfer.payload.is_empty(),
-        "a proposal cannot have a --payload; put the deposit's reference in --id"
-    );
-    let action = Action::Fund {
-        member: transfer.creditor,
-        currency: transfer.currency,
-        amount: transfer.amount,
-        // An approved instruction cannot have an encrypted payload, and validators read any other.
-    };
-    if proposal.file.is_some() {
-        session.require_configuration()?;
-    }
-    if proposal.save_if_requested(&session, &reference, &action).await? {
-        return Ok(Exit::Success);
-    }
-    let submission = session.create_settler()?.begin_submission();
-    let mut result =
-        settle_transfer(&submission, transfer.clone().with_reference(&reference)).await;
-    // Without its reference, the transfer has nothing to encrypt and needs no key.
-    if matches!(result, TransferResult::NoCreditorKey) && transfer.payload.is_empty() {
-        result = settle_transfer(&submission, transfer).await;
-    }
-    payment.create_reporter(&session, id).report_payment(
-        &result,
-        is_already_settled(&result),
-        Some(&reference),
-    )
-}
-
-/// Asks the operator to change the member's own balance.
-async fn request_funding(arguments: Arguments, direction: Direction) -> anyhow::Result<Exit> {
-    let Arguments { id: reference, payment, proposal, timeout_ms, wait, .. } = arguments;
+    let Arguments { member, timeout_ms, wait, id: reference, payment, proposal } = arguments;
     check_timeout(timeout_ms).map_err(anyhow::Error::msg)?;
-    let session = payment.client.open_payment_session().await?;
-    let (id, member) = (derive_transfer_id(&reference), session.member);
+    let session = match member {
+        Some(_) => payment.client.open_funding_session().await?,
+        None => payment.client.open_payment_session().await?,
+    };
+    let member = member.map_or(Ok(session.member), |name| session.find_member(&name))?;
     ensure!(member != OPERATOR, "--config names the operator; add --member");
-    let values = payment.build_transfer(&session, id, OPERATOR)?;
+    let id = derive_transfer_id(&reference);
+    let Transfer { currency, amount, payload, .. } =
+        payment.build_transfer(&session, id, member)?;
+    let (currency, amount) = (session.find_currency(currency)?, direction as i64 * amount);
+    let funding = Funding { member, currency, amount };
     ensure!(
-        values.payload.is_empty() && proposal.file.is_none(),
+        session.member == OPERATOR || (payload.is_empty() && proposal.file.is_none()),
         "a member's request has no --payload and no --proposal"
     );
-    let (currency, amount) =
-        (session.find_currency(values.currency)?, direction as i64 * values.amount);
-    let request = build_funding_request(id, Funding { member, currency, amount }, timeout_ms);
-    payment
-        .submit_transfer(&session, request, Terms { wait: wait.to_option(), ..Terms::default() })
-        .await
+    if proposal.file.is_some() {
+        // An approved instruction cannot have an encrypted payload, and validators read any other.
+        ensure!(
+            payload.is_empty(),
+            "a proposal cannot have a --payload; put the deposit's reference in --id"
+        );
+        session.require_configuration()?;
+    }
+    if session.member == OPERATOR
+        && proposal.save_if_requested(&session, &reference, &funding.to_action()).await?
+    {
+        return Ok(Exit::Success);
+    }
+    let terms = Terms { timeout_ms, wait: wait.to_option(), ..Terms::default() };
+    let submission = session.create_settler()?.begin_submission().with_terms(terms);
+    let spinner = start_spinner(format!("waiting for the outcome of {id}"));
+    let result = submit_funding(&submission, &reference, funding, payload).await;
+    drop(spinner);
+    let reporter = payment.create_reporter(&session, id);
+    reporter.report_payment(&result, is_already_settled(&result), Some(&reference))
 }

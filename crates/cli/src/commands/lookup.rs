@@ -1,10 +1,13 @@
 //! `pelham lookup`: the certified outcome of a transfer ID, with its receipt and payload.
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, path::PathBuf, slice};
 
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
 use pelham_iso20022::derive_return_id;
-use pelham_payments::{UNSEARCHABLE_REFERENCES, lookup_reference, settlement::describe_record};
+use pelham_payments::{
+    PayloadError, UNSEARCHABLE_REFERENCES, check_content, lookup_reference,
+    settlement::describe_record,
+};
 use pelham_types::{Height, OPERATOR, Role, TransferId, input::parse_transfer_id};
 use serde::Serialize;
 
@@ -16,6 +19,8 @@ use crate::{
     session::{ClientArguments, ReadArguments, Session, convert_read_error},
     views::TransferView,
 };
+
+pub(super) const UNREAD_REGISTRATION: &str = "the debtor's registered id element cannot be read";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,6 +46,9 @@ pub struct Arguments {
     /// Save the payload in this file. Only the parties and the supervisor may read it.
     #[arg(long, value_name = "FILE")]
     payload: Option<PathBuf>,
+    /// Save even a payload that contradicts its entry, as evidence. Never book from it.
+    #[arg(long, requires = "payload")]
+    unchecked: bool,
 }
 
 #[derive(Serialize)]
@@ -83,8 +91,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         files::write_receipt(path, &add_opening(&session, &entry, options).await.to_receipt())?;
     }
     if let Some(path) = &arguments.payload {
-        let result = session.client.get_payload(&entry, options).await;
-        let payload = result.map_err(convert_read_error)?.into_result();
+        let result = session.client.get_contents(slice::from_ref(&entry), options).await;
+        let content = result.map_err(convert_read_error)?.swap_remove(0);
+        let payload = match arguments.unchecked {
+            true => content.payload.into_result().map_err(PayloadError::from),
+            false => {
+                let submission =
+                    session.build_settler(session.options.read_timeout).begin_submission();
+                let check = check_content(&submission, &entry, &content).await;
+                check
+                    .map_err(|_| Exit::Unknown.wrap_error(anyhow::Error::msg(UNREAD_REGISTRATION)))?
+                    .payload
+            }
+        };
         files::write_file(path, &payload.map_err(|error| Exit::Unknown.wrap_error(error))?)?;
     }
     session.output.print_value(&TransferView::from_entry(session.get_configuration(), &entry))?;

@@ -28,9 +28,12 @@ pub enum Action {
     /// Open an account for a bank, or reopen its removed one.
     Add {
         /// The bank's card: account.json from `member keygen`, or member.json from `ceremony keygen`.
-        /// With several cards, all accounts are opened or none, and none is reopened.
-        #[arg(long, value_name = "CARD", required = true, num_args = 1..)]
+        /// With several cards, nothing is submitted unless all are valid, and no account is reopened.
+        #[arg(long, value_name = "CARD", required_unless_present = "members", num_args = 1..)]
         member: Vec<PathBuf>,
+        /// A JSON array of such cards.
+        #[arg(long, value_name = "FILE", conflicts_with = "member")]
+        members: Option<PathBuf>,
         /// UETR, TxId or EndToEndId: the element that identifies the new bank's pacs.008 and pacs.009
         /// payments, for ever [default: the bank runs `pelham register`].
         #[arg(long, value_name = "ELEMENT")]
@@ -126,16 +129,22 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
             let card_file = AccountCard::create(&directory, identity, &key)?;
             output.print_value(&Report::CardCreated { card_file }).map(|()| Exit::Success)
         }
-        Action::Add { member, id_element, operator } => {
-            let load_card = |path: &PathBuf| {
-                let AccountCard { identity, client_key: key, encryption_key } =
-                    AccountCard::load(path).context(
+        Action::Add { member, members, id_element, operator } => {
+            let cards = match members {
+                Some(path) => AccountCard::load_list(&path)
+                    .context("--members must be a JSON array of cards")?,
+                None => member
+                    .iter()
+                    .map(|path| AccountCard::load(path))
+                    .collect::<Result<_, _>>()
+                    .context(
                         "--member must be the card that the bank's `pelham member keygen` wrote",
-                    )?;
-                Ok((NewMember { identity, key, id_element }, PublicKeyPair { key, encryption_key }))
+                    )?,
             };
-            let (members, key_pairs): (Vec<_>, Vec<_>) =
-                member.iter().map(load_card).collect::<anyhow::Result<_>>()?;
+            let split_card = |AccountCard { identity, client_key: key, encryption_key }| {
+                (NewMember { identity, key, id_element }, PublicKeyPair { key, encryption_key })
+            };
+            let (members, key_pairs): (Vec<_>, Vec<_>) = cards.into_iter().map(split_card).unzip();
             let session = operator.client.open_operator_session().await?;
             let operation = match (<[_; 1]>::try_from(members), id_element) {
                 (Ok([NewMember { identity, key, .. }]), Some(id_element)) => {

@@ -19,6 +19,7 @@ mod member;
 mod migrate;
 mod network;
 mod network_restart;
+mod observer;
 mod open_payments;
 mod register;
 mod resolve;
@@ -44,6 +45,8 @@ pub enum Command {
     /// Run a validator.
     #[command(subcommand)]
     Validator(validator::Action),
+    /// Follow, verify and serve the whole ledger without voting.
+    Observer(observer::Arguments),
     /// Pay another member, and wait for the certified outcome.
     Transfer(transfer::Arguments),
     /// Settle CSV files or ISO 20022 messages.
@@ -68,7 +71,7 @@ pub enum Command {
     Register(register::Arguments),
     /// Get the final outcome of a transfer id or a message without paying: it expires unless it has one.
     Resolve(resolve::Arguments),
-    /// Record the references of one's payments from before release 0.4.0, once after an upgrade.
+    /// Record the references of one's payments and returns from before release 0.7.0, once after the upgrade.
     Migrate(migrate::Arguments),
     /// Show a certified block.
     Block(block::Arguments),
@@ -139,6 +142,7 @@ impl Command {
             Self::Cluster(arguments) => block_on(cluster::run(arguments)),
             Self::Demo(arguments) => block_on(demo::run(arguments)),
             Self::Validator(action) => validator::run(action),
+            Self::Observer(arguments) => observer::run(arguments),
             Self::Transfer(arguments) => block_on(transfer::run(arguments)),
             Self::Submit(arguments) => block_on(submit::run(arguments)),
             Self::Accept(arguments) => block_on(open_payments::answer_reservation(arguments, None)),

@@ -132,7 +132,7 @@ impl fmt::Display for PlanView {
                 "warning: the history from height {first_height} is unconfirmed, because \
                  {validators:?} could not probe their whole archive, or reported with release \
                  0.4.0; validators that have not passed a height stall while it is unavailable, as \
-                 docs/operations.md describes"
+                 docs/operations/recovery.md describes"
             )?;
         }
         write!(

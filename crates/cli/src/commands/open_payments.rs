@@ -118,7 +118,7 @@ pub async fn submit_link(
         .with_context(|| format!("nothing was sent because of {}", file.display()))?;
     let ids = Vec::from_iter(transfers.iter().map(|transfer| transfer.id));
     let terms = Terms { wait: wait.to_option(), ..Terms::default() };
-    let submission = session.create_settler()?.with_terms(terms).begin_submission();
+    let submission = session.create_settler()?.begin_submission().with_terms(terms);
     let spinner = start_spinner("waiting for the outcome of the link".into());
     let results = submission.settle_transfers(transfers).await;
     drop(spinner);

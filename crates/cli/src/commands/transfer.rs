@@ -1,6 +1,8 @@
 //! `pelham transfer`: pays another member and waits for the certified outcome.
 
 use anyhow::ensure;
+use pelham_iso20022::Parties;
+use pelham_payments::message::get_routing;
 use pelham_types::{
     TransferId,
     input::{parse_deadline, parse_transfer_id},
@@ -14,9 +16,12 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The creditor: an index, a BIC or a clearing-system id.
-    #[arg(long, value_name = "MEMBER")]
+    /// The creditor: an index, a BIC or a clearing-system id, or an identifier in the directory.
+    #[arg(long, value_name = "BANK")]
     to: String,
+    /// Pay on behalf of this indirect participant of the member.
+    #[arg(long, value_name = "BANK")]
+    from: Option<String>,
     /// A UUID or any other unique reference. Repeating it is safe [default: a new UUID].
     #[arg(long, value_name = "ID", value_parser = |text: &str| parse_transfer_id(text).map(|_| text.to_owned()))]
     id: Option<String>,
@@ -31,14 +36,23 @@ pub struct Arguments {
 }
 
 pub async fn run(
-    Arguments { to, id, deadline, payment, terms }: Arguments,
+    Arguments { to, from, id, deadline, payment, terms }: Arguments,
 ) -> anyhow::Result<Exit> {
     let terms = terms.to_terms(false)?;
     let session = payment.client.open_member_session().await?;
-    let creditor = session.find_member(&to)?;
+    let refuse = |message| session.qualify_refusal(anyhow::Error::msg(message));
+    let routing = get_routing(session.get_configuration());
+    let parties = Parties::parse(routing, session.member, from.as_deref(), &to).map_err(refuse)?;
+    let creditor = parties.creditor;
     ensure!(creditor != session.member, "--to {to} is the paying member; name another member");
     let mut transfer = payment.build_transfer(&session, TransferId::now_v7(), creditor)?;
-    transfer.expires_at_ms = deadline;
+    parties
+        .check_limit(session.find_currency(transfer.currency)?, transfer.amount)
+        .map_err(refuse)?;
+    let payload = parties.encode_payload(transfer.payload.into(), Default::default());
+    (transfer.payload, transfer.expires_at_ms) =
+        (payload.map_err(anyhow::Error::msg)?.into(), deadline);
+    transfer.has_indirect_creditor = parties.has_indirect_creditor();
     if let Some(text) = id {
         transfer = transfer.with_reference(&text);
     } else {

@@ -46,15 +46,22 @@ pub fn run(action: Action) -> anyhow::Result<Exit> {
     };
     let options = RunOptions { start_mode };
     // The validator has logged its error, in the configured format.
-    let exit = match run_validator(ValidatorConfig::load(&config)?, options, Hooks::default()) {
+    let result = run_validator(ValidatorConfig::load(&config)?, options, Hooks::default());
+    pelham_runtime::exit_process(select_exit(result) as i32)
+}
+
+/// Returns the exit code of a validator or an observer.
+pub fn select_exit(result: Result<(), RuntimeError>) -> Exit {
+    match result {
         Ok(()) => Exit::Success,
         Err(
             RuntimeError::Config(_)
             | RuntimeError::InvalidArchive(_)
+            | RuntimeError::Client(_)
+            | RuntimeError::NoObserverDirectory
             | RuntimeError::VolatileStorage { .. },
         ) => Exit::Usage,
         Err(error) if error.is_unsupported_version() => Exit::Usage,
         Err(_) => Exit::Rejected,
-    };
-    pelham_runtime::exit_process(exit as i32)
+    }
 }

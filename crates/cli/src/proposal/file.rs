@@ -13,7 +13,7 @@ use pelham_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_VALID_HOURS, compute_operator_rule, describe_action};
+use super::{MAX_VALID_HOURS, compute_operator_rule, describe_action, parts::PartApprovals};
 use crate::{
     files,
     session::{Session, convert_read_error},
@@ -30,6 +30,8 @@ const MAX_CLOCK_SKEW_MS: u64 = 600_000;
 /// A proposal whose configuration and approvals are verified.
 pub struct ProposalFile {
     pub proposed: ProposedAction,
+    /// Each part has the approvers of the whole.
+    pub part_approvals: PartApprovals,
     network_id: Digest,
     /// Lets an offline approver check names and keys against the genesis.
     certified: CertifiedConfiguration,
@@ -41,6 +43,8 @@ struct Encoding {
     format_version: u32,
     network_id: Digest,
     proposal: ProposedAction,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    part_approvals: PartApprovals,
     #[serde(with = "hex")]
     certified_configuration: Vec<u8>,
 }
@@ -65,7 +69,8 @@ impl ProposalFile {
         proposed: ProposedAction,
         certified: CertifiedConfiguration,
     ) -> Self {
-        Self { proposed, network_id: network.id, certified }
+        let part_approvals = vec![Vec::new(); proposed.split_parts().len()];
+        Self { proposed, part_approvals, network_id: network.id, certified }
     }
 
     pub fn load(path: &Path, network: &Network) -> anyhow::Result<Self> {
@@ -76,8 +81,13 @@ impl ProposalFile {
     }
 
     fn decode(content: &[u8], network: &Network) -> anyhow::Result<Self> {
-        let Encoding { format_version, network_id, mut proposal, certified_configuration } =
-            serde_json::from_slice(content)?;
+        let Encoding {
+            format_version,
+            network_id,
+            mut proposal,
+            part_approvals,
+            certified_configuration,
+        } = serde_json::from_slice(content)?;
         if format_version < FORMAT_VERSION {
             crate::output::print_note(
                 "note: a release before 0.7.0 wrote this proposal, so each operator must approve it again",
@@ -90,11 +100,20 @@ impl ProposalFile {
         certified.verify(network)?;
         let mut proposed = proposal.clone();
         proposed.retain_valid_approvals(&network.id, &certified.configuration);
+        let parts = proposed.split_parts();
+        let has_same_approvers = |(part, approvals): (&ProposedAction, &Vec<Approval>)| {
+            let digest = part.compute_digest(&network.id);
+            let has_signed = |key| approvals.iter().any(|x| x.key == key && x.is_valid(&digest));
+            approvals.len() == proposed.approvals.len()
+                && proposed.approvals.iter().all(|x| has_signed(x.key))
+        };
         ensure!(
-            proposed.approvals.len() == proposal.approvals.len(),
+            proposed.approvals.len() == proposal.approvals.len()
+                && parts.len() == part_approvals.len()
+                && parts.iter().zip(&part_approvals).all(has_same_approvers),
             "an approval does not match the content, so the file was altered after it was signed"
         );
-        Ok(Self::new(network, proposed, certified))
+        Ok(Self { proposed, part_approvals, network_id, certified })
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
@@ -102,6 +121,7 @@ impl ProposalFile {
             format_version: FORMAT_VERSION,
             network_id: self.network_id,
             proposal: self.proposed.clone(),
+            part_approvals: self.part_approvals.clone(),
             certified_configuration: wire::to_bytes(&(CONFIGURATION_VERSION, &self.certified)),
         })?;
         Ok(write_atomically(path, (content + "\n").as_bytes(), PUBLIC_MODE)?)
@@ -117,9 +137,20 @@ impl ProposalFile {
             }
             _ => "--config names no key that was an operator's when the proposal was made",
         })?;
-        let digest = self.proposed.compute_digest(&self.network_id);
-        let signature = Signer::new(key).sign_digest(&digest).await?;
-        self.proposed.insert_approval(Approval { key: key.get_public_key(), signature });
+        let signer = Signer::new(key);
+        let approve = async |proposed: &mut ProposedAction| {
+            let signature = signer.sign_digest(&proposed.compute_digest(&self.network_id)).await?;
+            proposed.insert_approval(Approval { key: key.get_public_key(), signature });
+            anyhow::Ok(())
+        };
+        approve(&mut self.proposed).await?;
+        for (part, approvals) in
+            self.proposed.split_parts().into_iter().zip(&mut self.part_approvals)
+        {
+            let mut part = ProposedAction { approvals: std::mem::take(approvals), ..part };
+            approve(&mut part).await?;
+            *approvals = part.approvals;
+        }
         Ok(())
     }
 

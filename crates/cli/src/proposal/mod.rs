@@ -3,6 +3,7 @@
 mod addresses;
 mod description;
 mod file;
+mod parts;
 
 use std::{fmt, num::NonZeroU64, path::PathBuf};
 
@@ -10,8 +11,8 @@ use anyhow::{anyhow, ensure};
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions, TransferResult, get_key_retirement_time};
 use pelham_config::get_parent_directory;
 use pelham_types::{
-    AccountStatus, Action, Digest, Height, Instruction, OPERATOR, Operation, OperationContext,
-    Outcome, ProposedAction, Receipt, Role, TransferId, input::parse_transfer_id,
+    AccountStatus, Action, Approval, Digest, Height, Instruction, OPERATOR, Operation,
+    OperationContext, Outcome, ProposedAction, Receipt, Role, TransferId, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -131,7 +132,7 @@ impl OperatorArguments {
             return Ok(Exit::Success);
         }
         let proposed = build_immediate_action(session, reference, action).await?;
-        submit_action(session, &proposed, nonce, self.receipt.as_deref()).await
+        submit_action(session, (&proposed, &[]), nonce, self.receipt.as_deref()).await
     }
 
     /// Returns the entry of `--id`, if that has an outcome and no proposal is requested.
@@ -288,16 +289,17 @@ impl ProposalArguments {
     }
 }
 
-/// Submits an action that has all of its approvals, and prints its outcome.
+/// Submits an action that has all of its approvals, and those of its parts, and prints its outcome.
 pub async fn submit_action(
     session: &Session,
-    proposed: &ProposedAction,
+    (whole, part_approvals): (&ProposedAction, &[Vec<Approval>]),
     nonce: Option<CommandNonce>,
     receipt_file: Option<&std::path::Path>,
 ) -> anyhow::Result<Exit> {
     receipt_file.map(files::check_writable).transpose()?;
+    let proposed = &parts::apply_leading_parts(session, whole, part_approvals).await?;
     let has_outcome = check_action(session, proposed).await?;
-    let description = describe_action(&proposed.action, session.get_configuration())?;
+    let description = describe_action(&whole.action, session.get_configuration())?;
     let id = proposed.to_instruction().id;
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
     let (result, is_already_settled) = tokio::select! {
@@ -321,7 +323,9 @@ pub async fn submit_action(
             let receipt = Receipt { operation, ..entry.to_receipt() };
             saved = receipt_file.map(|path| files::write_receipt(path, &receipt));
         }
-        TransferResult::Conflict(_) => (report.outcome, exit) = ("conflict", Exit::Rejected),
+        TransferResult::Conflict(_) | TransferResult::Unverified(_) => {
+            (report.outcome, exit) = ("conflict", Exit::Rejected)
+        }
         TransferResult::Open(_) | TransferResult::NoCreditorKey | TransferResult::Unknown => {}
     }
     if let (Some((_, key)), Exit::Success, Some(min_height)) =

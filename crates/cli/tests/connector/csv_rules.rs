@@ -75,3 +75,13 @@ fn a_file_of_conflicts_gets_all_its_outcomes() {
     let outcomes = select_columns(&read_file(&cluster, "a.outcomes.csv"), "outcome");
     assert_eq!(outcomes, vec!["conflict"; ROW_COUNT]);
 }
+
+#[test]
+fn a_row_that_is_the_sum_of_the_others_pays_only_with_the_option() {
+    let cluster = TestCluster::start();
+    let rows = "id,creditor,amount,currency\nA-1,1,100,EUR\nA-2,1,200,EUR\nA-3,1,300,EUR\n";
+    write_files(&cluster, &[("rows.csv", rows)]);
+    cluster.run_as(0, "submit rows.csv").expect_error(2, "line 4: the amount is the sum");
+    let report = cluster.run_as(0, "submit rows.csv --no-total-rows --json").expect_json(0);
+    assert_eq!([&report["settled_count"], &report["already_settled_count"]], [3, 0]);
+}

@@ -176,12 +176,12 @@ fn a_payment_under_lost_keys_can_be_recalled_and_returned_once() {
         [(PACS028.into(), "ACSC"), (misaddressed, "AGNT"), (CAMT056.into(), "ACTC")],
     );
     let report = post_message(&lose_key(0), &CAMT056.replace("DUPL", "FRAD"));
-    assert!(report.contains("the key of the earlier notice is lost"), "{report}");
+    assert_eq!(summarize_report(&report), "PDNG");
     assert_statuses(&lose_key(1), [(build_return("R-1", "50"), "ACSC")]);
     let creditor = lose_key(1);
     let report = post_message(&creditor, &(build_return("R-1", "50") + " "));
-    assert_eq!(summarize_report(&report), "ACSC");
-    assert!(report.contains("already settled") && report.contains("is lost"), "{report}");
+    assert_eq!(summarize_report(&report), "PDNG ORIGINAL-ACSC");
+    assert!(report.contains("its key is lost"), "{report}");
     assert_eq!(read_euro_balance(&cluster, &creditor), "999924.50");
 }
 

@@ -3,6 +3,7 @@
 use std::{
     io::{BufRead, BufReader, Read, Write},
     net::{SocketAddr, TcpStream},
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
@@ -313,32 +314,42 @@ fn an_overload_refuses_new_batches_unread_and_ends_admitted_ones_at_the_timeout(
     let build_transfer = |id| json!({"id": id, "creditor": 1, "amount": "1", "currency": "EUR"});
     connector.post_body("/v1/transfers", build_transfer("timely")).expect_json(200);
     cluster.kill_validators(3..6);
-    // Together they exceed the client's window. A batch that arrives after that is refused.
-    let batches = ["A-", "B-", "C-"].map(|x| build_batch(10_000, 512).to_string().replace("T-", x));
-    let headers = format!("content-length: {}\r\nconnection: close\r\n", batches[0].len());
-    let open_upload =
-        || send_head(&connector, "POST /v1/batches", &format!("{headers}expect: 100-continue\r\n"));
-    let uploads = [(); 3].map(|()| open_upload());
-    assert!(uploads.iter().all(|socket| read_status(socket) == 100));
-    let finish_upload = |mut socket: &TcpStream, batch: &str| {
-        let (started_at, mut response) = (Instant::now(), String::new());
-        socket.write_all(batch.as_bytes()).unwrap();
-        let sent_at = Instant::now();
+    let build_body =
+        |index: usize| build_batch(10_000, 512).to_string().replace("T-", &format!("{index:04}-"));
+    let headers = format!("content-length: {}\r\nconnection: close\r\n", build_body(0).len());
+    let open_upload = |headers: &str| {
+        let headers = format!("{headers}expect: 100-continue\r\n");
+        let socket = send_head(&connector, "POST /v1/batches", &headers);
+        (read_status(&socket) == 100).then_some(socket)
+    };
+    // Returns the time of the response, if the batch was admitted.
+    let finish_upload = |mut socket: TcpStream, started_at: Instant| {
+        let (sent_at, mut response) = (Instant::now(), String::new());
         socket.read_to_string(&mut response).unwrap();
         if response.starts_with("HTTP/1.1 429") {
-            return false;
+            return None;
         }
         assert!(started_at.elapsed() >= Duration::from_secs(6), "it ended before the timeout");
         assert!(sent_at.elapsed() < Duration::from_secs(12), "it took two timeouts or more");
         assert_eq!(response.matches(r#""outcome":"unknown""#).count(), 10_000, "{response:.300}");
-        true
+        Some(Instant::now())
     };
     thread::scope(|scope| {
-        let tasks = [0, 1, 2].map(|index| {
-            let (socket, batch) = (&uploads[index], &batches[index]);
-            scope.spawn(move || finish_upload(socket, batch))
+        let (mut tasks, mut refused_since) = (Vec::new(), None);
+        // A batch is refused beside a single payment only while an admitted batch waits for the window.
+        let stalled_at = wait_until("an admitted batch has waited for 2 s", || {
+            let Some(mut socket) = open_upload(&headers) else {
+                let since = *refused_since.get_or_insert_with(Instant::now);
+                let is_waiting = open_upload("content-length: 100\r\n").is_some();
+                return (is_waiting && since.elapsed() >= Duration::from_secs(2))
+                    .then(Instant::now);
+            };
+            let (body, started_at) = (build_body(tasks.len()), Instant::now());
+            socket.write_all(body.as_bytes()).unwrap();
+            tasks.push(scope.spawn(move || finish_upload(socket, started_at)));
+            refused_since = None;
+            None
         });
-        wait_until("a request is refused", || (read_status(&open_upload()) == 429).then_some(()));
         // The refusal does not wait for the body.
         let mut refusal = [0; 1024];
         let length =
@@ -348,7 +359,11 @@ fn an_overload_refuses_new_batches_unread_and_ends_admitted_ones_at_the_timeout(
             refusal.starts_with("HTTP/1.1 429") && refusal.contains("retry-after: "),
             "{refusal}"
         );
-        assert!(tasks.map(|task| task.join().unwrap()).contains(&true), "no batch was admitted");
+        let ended_at = tasks.into_iter().filter_map(|task| task.join().unwrap()).max().unwrap();
+        assert!(ended_at > stalled_at, "no admitted batch was waiting");
+        // Of one timeout 4 s remain, and 10 s of two.
+        let stall_time = ended_at - stalled_at;
+        assert!(stall_time < Duration::from_secs(9), "the batch was stalled for {stall_time:?}");
     });
 }
 
@@ -366,6 +381,43 @@ fn a_stalled_message_makes_new_submissions_fail_with_429() {
     wait_until("a submission is refused", || {
         (connector.post_once("/v1/batches", build_batch(0, 0)).status == 429).then_some(())
     });
+}
+
+#[test]
+fn a_pacs002_is_refused_only_for_other_pending_answers() {
+    let cluster = TestCluster::create();
+    let connector = TestConnector::start(&cluster, 0, "--timeout 600 --max-pending-transfers 1");
+    let send_message = |message: &str| {
+        let headers = format!("content-length: {}\r\nconnection: close\r\n", message.len());
+        let mut socket = send_head(&connector, "POST /v1/iso20022", &headers);
+        socket.write_all(message.as_bytes()).unwrap();
+        socket
+    };
+    let _stalled = send_message(PACS008);
+    wait_until("a submission is refused", || {
+        (connector.post_once("/v1/batches", build_batch(0, 0)).status == 429).then_some(())
+    });
+    for payment in [PACS008.to_owned(), format!("{PACS008}<!--FIToFIPmtStsRpt-->")] {
+        let refusal = connector.post_once("/v1/iso20022", payment).expect_text(429);
+        assert!(refusal.contains("transfers that wait for the network"), "{refusal}");
+    }
+    let answer =
+        include_str!("../../../../examples/messages/pacs002.xml").replace("BKAAZZ00", "BKABZZ00");
+    let (sender, responses) = mpsc::channel();
+    for sender in [sender.clone(), sender] {
+        let mut socket = send_message(&answer);
+        thread::spawn(move || {
+            let mut response = String::new();
+            socket.read_to_string(&mut response).map(|_| sender.send(response))
+        });
+    }
+    // The other answer is admitted, and waits for the ledger.
+    let response = responses.recv_timeout(TIMEOUT).unwrap();
+    assert!(
+        response.starts_with("HTTP/1.1 429") && response.contains("retry-after: "),
+        "{response}"
+    );
+    assert!(response.contains("too many pending answers"), "{response}");
 }
 
 #[test]

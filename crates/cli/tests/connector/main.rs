@@ -32,6 +32,7 @@ mod scheme;
 mod scopes;
 mod slow_link;
 mod spellings;
+mod split_bank_failover;
 mod statements;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,9 +1,7 @@
 //! Duplicates and retries of ISO 20022 transactions, through `pelham submit` and the connector.
 
 use std::{
-    fs,
-    process::Command,
-    thread,
+    fs, thread,
     time::{Duration, SystemTime},
 };
 
@@ -16,7 +14,7 @@ use crate::{
     files::{HEADER, read_file, select_columns, write_files},
     list_texts,
     process::TestConnector,
-    support::{TestCluster, wait_until},
+    support::{CommandResult, TestCluster, clock::build_clock_environment, wait_until},
 };
 
 pub fn summarize_report(report: &str) -> String {
@@ -28,9 +26,26 @@ pub fn post_message(connector: &TestConnector, message: &str) -> String {
 }
 
 fn submit_message(cluster: &TestCluster, message: &str) -> String {
+    submit_with_environment(cluster, message, Vec::new())
+}
+
+/// Like [`submit_message`], with the command's wall clock shifted by `offset`.
+pub fn submit_with_clock_offset(cluster: &TestCluster, message: &str, offset: &str) -> String {
+    // A command that fails must not be judged by its predecessor's report.
+    fs::remove_file(cluster.get_path("a.pacs002.xml")).ok();
+    submit_with_environment(cluster, message, build_clock_environment(offset))
+}
+
+fn submit_with_environment(
+    cluster: &TestCluster,
+    message: &str,
+    environment: Vec<(String, String)>,
+) -> String {
     fs::write(cluster.get_path("a.xml"), message).unwrap();
-    cluster.run_as(0, "submit a.xml");
-    fs::read_to_string(cluster.get_path("a.pacs002.xml")).unwrap()
+    let output = cluster.build_client_command(0, "submit a.xml").envs(environment).output();
+    let result = CommandResult::from(output.unwrap());
+    fs::read_to_string(cluster.get_path("a.pacs002.xml"))
+        .unwrap_or_else(|error| panic!("cannot read the report: {error}; {result:#?}"))
 }
 
 /// Checks the number of member 0's payments, after a transfer that follows all of them.
@@ -185,15 +200,11 @@ fn a_clock_that_is_ahead_does_not_pay_a_future_message() {
     let future_time = pelham_iso20022::format_time(future_ms);
     for (index, date, expected) in [(1, &future_time[..10], "PDNG"), (2, "2020-01-01", "ACSC")] {
         let element = format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><ChrgBr>");
-        write_files(
-            &cluster,
-            &[("a.xml", &build_message(index, "UETR").replace("<ChrgBr>", &element))],
+        let message = build_message(index, "UETR").replace("<ChrgBr>", &element);
+        assert_eq!(
+            summarize_report(&submit_with_clock_offset(&cluster, &message, "+7d")),
+            expected
         );
-        let submit = cluster.build_client_command(0, "submit a.xml");
-        let mut command = Command::new("faketime");
-        command.args(["-f", "+7d"]).arg(submit.get_program()).args(submit.get_args());
-        command.env("DONT_FAKE_MONOTONIC", "1").current_dir(cluster.get_path("")).output().unwrap();
-        assert_eq!(summarize_report(&read_file(&cluster, "a.pacs002.xml")), expected);
     }
     assert_payment_count(&cluster, 1);
 }

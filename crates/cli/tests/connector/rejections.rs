@@ -1,9 +1,6 @@
 //! A final rejection stays final, and stops no other payment. Member 0 pays member 1.
 
-use std::{
-    process::Command,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use pelham_types::OPERATOR;
 
@@ -11,9 +8,8 @@ use crate::{
     PACS008, UETR,
     examples::{CAMT056, PACS004, add_element, build_message},
     exceptions::assert_statuses,
-    files::{read_file, write_files},
     list_texts,
-    messages::{assert_payment_count, post_message, summarize_report},
+    messages::{assert_payment_count, post_message, submit_with_clock_offset, summarize_report},
     process::TestConnector,
     support::{OPENING_BALANCE, TestCluster, wait_until},
 };
@@ -66,14 +62,7 @@ fn a_resolved_transaction_never_pays_once_it_has_become_valid() {
 #[ignore = "needs faketime on PATH"]
 fn a_wrong_clock_neither_pays_before_a_start_nor_rejects_what_can_settle() {
     let cluster = TestCluster::start();
-    let submit = |clock_offset: &str, message: String| {
-        write_files(&cluster, &[("a.xml", &message)]);
-        let submit = cluster.build_client_command(0, "submit a.xml");
-        let mut command = Command::new("faketime");
-        command.args(["-f", clock_offset]).arg(submit.get_program()).args(submit.get_args());
-        command.env("DONT_FAKE_MONOTONIC", "1").current_dir(cluster.get_path("")).output().unwrap();
-        read_file(&cluster, "a.pacs002.xml")
-    };
+    let submit = |offset, message: String| submit_with_clock_offset(&cluster, &message, offset);
     let build = |index, start| add_element(&build_message(index, "UETR"), &format_start(start));
     let start = SystemTime::now() + Duration::from_secs(6);
     let start_ms = start.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as u64;

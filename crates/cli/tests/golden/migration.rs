@@ -99,7 +99,9 @@ fn migration_lists_unreadable_messages_and_covers_them_once_the_key_is_restored(
 
 #[test]
 fn repeat_of_an_unreadable_message_uses_up_its_transaction_id() {
-    for (element, status) in [("UETR", "ACSC"), ("EndToEndId", "RJCT AM05 ORIGINAL-ACSC")] {
+    for (element, status) in
+        [("UETR", "PDNG ORIGINAL-ACSC"), ("EndToEndId", "RJCT AM05 ORIGINAL-ACSC")]
+    {
         let golden = start_payments(RELEASE_0_2);
         let test = &golden.test;
         test.run_as(4, &format!("register {element}")).expect_exit(0);

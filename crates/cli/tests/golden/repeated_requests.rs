@@ -35,9 +35,13 @@ const UNREGISTERED_ANSWERS: [(&str, &str); 5] = [
     ("end-to-end-and-tx.xml", DUPLICATE),
     ("end-to-end-and-uetr.xml", DUPLICATE),
 ];
-/// The returns whose `RtrId` and `MsgId` can no longer be read.
-const LOST_KEY_ANSWERS: [(&str, &str); 2] =
-    [("lost-key-return.xml", DUPLICATE), ("lost-key-return-without-id.xml", DUPLICATE)];
+/// The requests whose content, or whose `RtrId` and `MsgId`, can no longer be read.
+const LOST_KEY_ANSWERS: [(&str, &str); 4] = [
+    ("lost-key.xml", "PDNG ORIGINAL-ACSC LOCATION"),
+    ("lost-key-rows.csv", "UNVERIFIED"),
+    ("lost-key-return.xml", DUPLICATE),
+    ("lost-key-return-without-id.xml", DUPLICATE),
+];
 
 /// Extracts the ledger of `release`, and moves the retired key of member 4 to `client.backup`.
 pub fn extract_payments(release: Release) -> GoldenCluster {
@@ -90,7 +94,8 @@ pub fn request_status(test: &TestCluster, member: u16, elements: &str) -> String
 fn submit_message(test: &TestCluster, member: u16, message: &str) -> String {
     fs::write(test.get_path("altered.xml"), message).unwrap();
     let result = test.run_as(member, "submit altered.xml");
-    assert!(matches!(result.exit_code, Some(0 | 1)), "{result:#?}");
+    let is_unverified = result.exit_code == Some(3) && result.stdout.contains("its key is lost");
+    assert!(matches!(result.exit_code, Some(0 | 1)) || is_unverified, "{result:#?}");
     summarize_report(&read_text(test, "altered.pacs002.xml"))
 }
 
@@ -165,7 +170,11 @@ fn repeat_request(test: &TestCluster, member: u16, file_name: &str) -> Option<[S
         connector.post_body("/v1/batches", read_text(test, &path)).expect_text(200)
     } else {
         let result = test.run_as(member, &format!("submit {path} --intact-ids"));
-        assert!(matches!(result.exit_code, Some(0 | 1)), "{file_name}: {result:#?}");
+        let is_unverified = result.exit_code == Some(3) && stem.starts_with("lost-key");
+        assert!(
+            matches!(result.exit_code, Some(0 | 1)) || is_unverified,
+            "{file_name}: {result:#?}"
+        );
         read_text(test, &format!("cluster/requests/{stem}.{suffix}"))
     };
     Some([released, summarize_answer(&answer)])
@@ -173,7 +182,7 @@ fn repeat_request(test: &TestCluster, member: u16, file_name: &str) -> Option<[S
 
 /// Sends every request again, and asserts that no balance changes. Each answer must be the released
 /// one, except for `changed_answers`: file names with the new answer, in which `LOCATION` stands for
-/// the released location.
+/// the released location, and `UNVERIFIED` for the released rows with that outcome.
 fn assert_repeats_pay_nothing(test: &TestCluster, changed_answers: &[(&str, &str)]) {
     let requests = read_text(test, "cluster/requests.txt");
     let repeat_requests_of = |member: u16| {
@@ -183,8 +192,10 @@ fn assert_repeats_pay_nothing(test: &TestCluster, changed_answers: &[(&str, &str
             let [released, actual] = repeat_request(test, member, file_name)?;
             let location = released.rsplit(' ').next().unwrap();
             let changed = changed_answers.iter().find(|item| item.0 == file_name);
-            let expected =
-                changed.map_or(released.clone(), |item| item.1.replace("LOCATION", location));
+            let expected = changed.map_or(released.clone(), |item| {
+                let rows = released.replace("settled", "unverified");
+                item.1.replace("LOCATION", location).replace("UNVERIFIED", &rows)
+            });
             (actual != expected).then(|| format!("{file_name}: {actual}; expected {expected}"))
         }))
     };
@@ -196,7 +207,7 @@ fn assert_repeats_pay_nothing(test: &TestCluster, changed_answers: &[(&str, &str
     assert!(mismatches.is_empty(), "{mismatches:#?}");
 }
 
-fn check_release(release: Release, needs_registration: bool) {
+fn check_release(release: Release, needs_registration: bool, lost_key_answers: &[(&str, &str)]) {
     let mut golden = extract_payments(release);
     golden.interrupt_upgrades();
     let test = &mut golden.test;
@@ -204,7 +215,7 @@ fn check_release(release: Release, needs_registration: bool) {
     test.start_validators(0..6);
     test.kill_validators(0..6);
     test.start_validators(0..6);
-    let mut changed_answers = LOST_KEY_ANSWERS.to_vec();
+    let mut changed_answers = lost_key_answers.to_vec();
     if needs_registration {
         register_elements(test);
         changed_answers.extend(UNREGISTERED_ANSWERS);
@@ -216,30 +227,31 @@ fn check_release(release: Release, needs_registration: bool) {
 
 #[test]
 fn no_request_of_release_0_1_pays_again() {
-    check_release(RELEASE_0_1, true);
+    // Its payloads are not encrypted.
+    check_release(RELEASE_0_1, true, &[]);
 }
 
 #[test]
 fn no_request_of_release_0_2_pays_again() {
-    check_release(RELEASE_0_2, true);
+    check_release(RELEASE_0_2, true, &LOST_KEY_ANSWERS);
 }
 
 #[test]
 fn no_request_of_release_0_3_pays_again() {
-    check_release(RELEASE_0_3, false);
+    check_release(RELEASE_0_3, false, &LOST_KEY_ANSWERS);
 }
 
 #[test]
 fn no_request_of_release_0_4_pays_again() {
-    check_release(RELEASE_0_4, false);
+    check_release(RELEASE_0_4, false, &LOST_KEY_ANSWERS);
 }
 
 #[test]
 fn no_request_of_release_0_5_pays_again() {
-    check_release(RELEASE_0_5, false);
+    check_release(RELEASE_0_5, false, &LOST_KEY_ANSWERS);
 }
 
 #[test]
 fn no_request_of_release_0_6_pays_again() {
-    check_release(RELEASE_0_6, false);
+    check_release(RELEASE_0_6, false, &LOST_KEY_ANSWERS);
 }

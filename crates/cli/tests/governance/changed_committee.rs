@@ -137,3 +137,24 @@ fn bare_quorum_of_a_reduced_committee_serves_clients_and_fewer_validators_do_not
     test.kill_validators([2]);
     test.run_as(0, "balance --timeout 3").expect_exit(3);
 }
+
+#[test]
+fn bare_quorum_with_an_added_validator_serves_clients_and_fewer_validators_do_not() {
+    let mut test = TestCluster::start_with_bounds(FaultBounds::new(7, 0, 3).unwrap());
+    let (addition, _) = test.start_candidate(7);
+    test.apply_change(&format!("committee change --remove 6 --add {addition} --silenced-count 2"));
+    test.wait_for_epoch([0, 1, 2, 3, 4, 5, 7], 1);
+    test.kill_validators([3, 4, 5]);
+    assert_eq!(fetch_status(&test, 0)["quorum"], 4);
+    test.run_as(0, "balance").expect_exit(0);
+    assert_eq!(test.pay_one_euro(0, 1), "settled");
+    let lookup = test.run_as(0, "lookup NEVER-SENT").expect_exit(3);
+    assert!(lookup.stdout.contains("has no outcome up to height"), "{lookup:?}");
+    let has_entry = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = test.cluster.create_client(pelham_types::AccountId(0)).unwrap();
+        client.has_entry(pelham_types::TransferId::from_u128(1)).await
+    });
+    assert!(!has_entry.unwrap());
+    test.kill_validators([7]);
+    test.run_as(0, "balance --timeout 3").expect_exit(3);
+}

@@ -19,7 +19,7 @@ use crate::{
 };
 
 const CONFIG_VARIABLE: &str = "LATER_RELEASE_CONFIG";
-/// The brief's bound on a transfer's latency.
+/// The promised bound on a transfer's latency.
 const MAX_GAP: Duration = Duration::from_secs(2);
 
 /// The `main` of a validator of the next release, which is this test program.
@@ -33,7 +33,7 @@ fn run_later_validator() {
     pelham_runtime::exit_process(0)
 }
 
-fn upgrade_validator(test: &mut TestCluster, index: u16) {
+pub fn upgrade_validator(test: &mut TestCluster, index: u16) {
     pelham_cluster::stop_children(test.validators[usize::from(index)].take());
     let mut command = Command::new(env::current_exe().unwrap());
     // The cluster appends `--config FILE`, which the test harness takes for filters after `--`.

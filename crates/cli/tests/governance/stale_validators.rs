@@ -46,8 +46,10 @@ async fn serve_old_state(
                     ClientRequest::SignedHeader => {
                         ServerMessage::Header(certified.proof.clone().into())
                     }
-                    ClientRequest::Configuration { min_height } if min_height <= height => {
-                        ServerMessage::Configuration(certified.clone().into())
+                    ClientRequest::Configuration { min_height, known_parts }
+                        if min_height <= height =>
+                    {
+                        ServerMessage::Configuration(certified.build_delta(&known_parts).into())
                     }
                     ClientRequest::Presence { ids, min_height } => ServerMessage::Presence {
                         has_entry: vec![false; ids.len()],

@@ -149,7 +149,8 @@ fn early_transfers_move_to_the_archive_and_an_outage_stops_no_payment() {
     let late = cluster.settle_transfers(200);
     cluster.check_transfers(0, &late);
     // The entry is still in the local history, but its bundle is in the archived log.
-    let lookup = format!("lookup {} --payload payload --validator 0 --timeout 2", early[0].0.id);
+    // The command's timeout must exceed the validator's own for an archive request, of 3 s or more.
+    let lookup = format!("lookup {} --payload payload --validator 0 --timeout 10", early[0].0.id);
     cluster.test.run_as(0, &lookup).expect_error(3, "archive");
     wait_until("the metrics show the outage", || {
         cluster
@@ -226,6 +227,13 @@ fn expired_objects_lower_the_margin_and_are_restored_from_the_peers() {
         assert_eq!(status["peers"][usize::from(index)]["is_repaired"], false);
         assert_eq!(status["is_ready"], false);
     }
+    wait_until("validator 0 reports the damage of its three connected peers", || {
+        let status = cluster.fetch_status(0);
+        let mut peers = (1..4).map(|index| &status["peers"][index]);
+        peers
+            .all(|peer| peer["is_repair_known"] == true && peer["is_repaired"] == false)
+            .then_some(())
+    });
     cluster.test.start_validators(4..6);
     wait_for_margin(&cluster, 2);
 

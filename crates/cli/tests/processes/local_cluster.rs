@@ -49,6 +49,10 @@ fn demo_settles_and_cleans_up() {
     let result = CommandResult::from(command.env("TMPDIR", directory.path()).output().unwrap());
     let report = result.expect_json(0);
     assert_eq!(report["settled_count"], 300);
+    assert_eq!(report["accepted_payment"]["outcome"], "settled");
+    assert_eq!(report["refused_payment"]["outcome"], "rejected");
+    let gridlock = report["cleared_gridlock"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(gridlock.iter().map(|payment| &payment["outcome"])), ["settled"; 3]);
     assert_eq!(report["verified_receipt"]["payload_length"], 2048);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }

@@ -154,7 +154,7 @@ fn erased_certificates_of_release_0_3_are_restored_after_a_start() {
     }
     for index in 1..6 {
         let log = wait_for_history_scan(test, index);
-        assert!(!log.contains("the history is checked and restored"), "{log}");
+        assert!(!log.contains("checked and restored"), "{log}");
     }
 }
 
@@ -166,4 +166,22 @@ fn damaged_record_is_restored_without_a_read() {
     test.run_command(audit).expect_exit(1);
     test.start_validators([0]);
     wait_until("the audit passes", || (test.run_command(audit).exit_code == Some(0)).then_some(()));
+}
+
+#[test]
+fn damaged_tail_of_the_batch_log_keeps_the_store() {
+    let mut test = start_with_stopped_validator();
+    let directory = test.cluster.get_data_directory(ValidatorIndex(0));
+    let path = directory.join("log.00000000.segment");
+    let bytes = fs::read(&path).unwrap();
+    let offset = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    overwrite_bytes(&path, &[bytes[offset] ^ 1], offset as u64);
+    test.start_validators([0]);
+    let log = fs::read_to_string(test.cluster.get_log_file(ValidatorIndex(0))).unwrap();
+    assert!(log.contains("the log is unusable") && !log.contains("snapshot"), "{log}");
+    assert!(directory.join("log.00000001.segment").exists());
+    assert!(!directory.join("damaged-log.format").exists());
+    test.run_as(0, "transfer --to 1 --amount 1 --currency EUR --id last").expect_exit(0);
+    test.kill_validators(0..6);
+    test.run_command("audit --config cluster/members/0/validator.toml").expect_exit(0);
 }

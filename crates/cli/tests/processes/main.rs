@@ -17,6 +17,7 @@ mod status_endpoints;
 mod status_page;
 #[path = "../support/mod.rs"]
 mod support;
+mod tutorial;
 mod validator_process;
 mod watch;
 mod wrong_clocks;

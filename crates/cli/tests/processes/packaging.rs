@@ -3,6 +3,8 @@
 use std::{fs, os::unix::fs::PermissionsExt, process::Command};
 
 const CLOCK_UNIT: &str = include_str!("../../../../packaging/pelham-clock-sync.service");
+/// An observer needs no clock.
+const OBSERVER_UNIT: &str = include_str!("../../../../packaging/pelham-observer.service");
 const PROGRAM_UNITS: [&str; 2] = [
     include_str!("../../../../packaging/pelham-validator.service"),
     include_str!("../../../../packaging/pelham-connector.service"),
@@ -16,7 +18,7 @@ fn find_value<'a>(unit: &'a str, section: &str, key: &str) -> Option<&'a str> {
 
 #[test]
 fn systemd_unit_never_stops_restarting() {
-    for unit in PROGRAM_UNITS {
+    for unit in PROGRAM_UNITS.into_iter().chain([OBSERVER_UNIT]) {
         assert_eq!(find_value(unit, "[Unit]", "StartLimitIntervalSec"), Some("0"));
         assert_eq!(find_value(unit, "[Service]", "Restart"), Some("always"));
         assert_eq!(find_value(unit, "[Service]", "RestartPreventExitStatus"), None);

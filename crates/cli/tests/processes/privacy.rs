@@ -229,9 +229,9 @@ fn a_payload_needs_a_key_that_was_current_when_it_was_sent() {
     read_payload(DEBTOR, "during").expect_error(3, "no key in the key file");
     read_payload(CREDITOR, "during").expect_exit(0);
     // Only the retry's values can be compared, and a conflict would invite a second payment.
-    let retry = send_payload("during").expect_exit(0);
-    assert!(retry.stdout.starts_with("already settled"), "{retry:?}");
-    assert!(retry.stderr.contains("the key of the earlier payment is lost"), "{retry:?}");
+    let retry = send_payload("during").expect_exit(3);
+    assert!(retry.stdout.starts_with("unverified"), "{retry:?}");
+    assert!(retry.stdout.contains("the original is settled"), "{retry:?}");
 }
 
 #[test]

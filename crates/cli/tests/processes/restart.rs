@@ -158,7 +158,9 @@ fn recovery_leaves_foreign_files_and_earlier_damaged_logs() {
     foreign_names.iter().for_each(|name| fs::write(directory.join(name), name).unwrap());
     for content in ["first damage", "second damage"] {
         test.kill_validators([5]);
-        fs::write(directory.join("log.format"), content).unwrap();
+        for name in ["log.format", "log.format.copy"] {
+            fs::write(directory.join(name), content).unwrap();
+        }
         test.start_validators([5]);
     }
     let read_file = |name: &str| fs::read_to_string(directory.join(name)).ok();
@@ -294,6 +296,9 @@ fn network_restart_is_refused_until_a_disk_holds_the_presented_receipt() {
 fn network_restart_asks_for_the_receipt_of_the_settlement_operator() {
     let mut test = TestCluster::start();
     let before = settle_transfer(&test, "before");
+    // A pinned read returns its validator's view, which may precede the receipt.
+    let balance = format!("balance --validator 5 --min-height {} --timeout 80", before["height"]);
+    test.run_as(0, &balance).expect_exit(0);
     assert_lookup(&test, "before", 5, &before);
     let mut child = test.take_validator(5);
     child.send_signal(Signal::TERM);
@@ -418,7 +423,7 @@ fn network_restart_is_refused_until_a_disk_holds_the_heights_below_a_snapshot() 
     (0..6).for_each(|index| assert_lookup(&test, "before", index, &before));
 }
 
-/// Loses four disks during the backfills of the other two, and follows `docs/operations.md`.
+/// Loses four disks during the backfills of the other two, and follows `docs/operations/recovery.md`.
 fn restart_from_snapshot(mut test: TestCluster) -> TestCluster {
     let mut ids = (0..).map(|index| format!("filler-{index}"));
     assert!(ids.any(|id| settle_transfer(&test, &id)["height"].as_u64() > Some(100)));

@@ -202,6 +202,30 @@ fn unreachable_validators_lower_the_margin_at_once() {
 }
 
 #[test]
+fn voting_peer_whose_service_address_is_blocked_lowers_the_margin() {
+    let mut test = TestCluster::start();
+    let wait_for_margin = |test: &TestCluster, margin: u64, is_service_failing: bool| {
+        wait_until(&format!("disk_loss_margin is {margin} while validator 5 votes"), || {
+            fetch_report(test, 0).filter(|report| {
+                let peer = &report["peers"][5];
+                (peer["state"] == "voting" && peer["is_repaired"] == true)
+                    && peer["is_service_failing"] == is_service_failing
+                    && report["disk_loss_margin"] == margin
+            })
+        })
+    };
+    wait_for_margin(&test, 2, false);
+    let path = test.cluster.get_validator_config_file(ValidatorIndex(5));
+    let config = ValidatorConfig::load(&path).unwrap();
+    for (service_listen_address, margin) in [(Some("127.0.0.1:0".into()), 1), (None, 2)] {
+        pelham_cluster::stop_children([test.take_validator(5)]);
+        ValidatorConfig { service_listen_address, ..config.clone() }.save(&path).unwrap();
+        test.spawn_validator(5, &[]);
+        wait_for_margin(&test, margin, margin == 1);
+    }
+}
+
+#[test]
 fn validator_that_resumes_or_starts_never_reports_a_stopped_network() {
     let mut test = TestCluster::start();
     let wait_for_conclusion = |test: &TestCluster| {
@@ -278,7 +302,10 @@ fn payloads_survive_replacing_every_disk_after_readyz() {
     };
     wait_for_margin(&test, 2);
     test.kill_validators(0..2);
-    assert_eq!(wait_for_margin(&test, 0)["peers"][0]["is_repaired"], false);
+    // A failed probe can lower the margin before the link is down.
+    wait_until("validator 0 does not count as repaired", || {
+        (wait_for_margin(&test, 0)["peers"][0]["is_repaired"] == false).then_some(())
+    });
     test.run_as(1, "lookup kept --debtor 0 --payload copy --timeout 80").expect_exit(0);
     assert_eq!(fs::read_to_string(test.get_path("copy")).unwrap(), payload);
 }

@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
-use std::{path::Path, process::Command, time::UNIX_EPOCH};
+use std::{path::Path, time::UNIX_EPOCH};
 
 use pelham_client::Transfer;
 use pelham_cluster::stop_children;
@@ -10,27 +10,13 @@ use pelham_iso20022::format_time;
 use pelham_types::{AccountId, CurrencyCode, OPERATOR, ValidatorIndex};
 use serde_json::Value;
 
-use crate::support::{CommandResult, TestCluster, wait_until};
+use crate::support::{
+    CommandResult, TestCluster,
+    clock::{build_clock_environment, build_file_clock_environment},
+    wait_until,
+};
 
 const DAY_MS: u64 = 86_400_000;
-
-/// Returns the variables that shift the wall clock by `offset`, such as `+1d`.
-fn build_clock_environment(offset: &str) -> Vec<(String, String)> {
-    let output =
-        Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output();
-    let library = String::from_utf8(output.unwrap().stdout).unwrap();
-    [("LD_PRELOAD", library.trim()), ("FAKETIME", offset), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]
-        .map(|(name, value)| (name.into(), value.into()))
-        .into()
-}
-
-/// Like [`build_clock_environment`], with the offset in the file at `path`, which may change.
-fn build_file_clock_environment(path: &Path) -> Vec<(String, String)> {
-    let mut environment = build_clock_environment("");
-    environment[1] = ("FAKETIME_TIMESTAMP_FILE".into(), path.display().to_string());
-    environment.push(("FAKETIME_CACHE_DURATION".into(), "1".into()));
-    environment
-}
 
 fn write_clock_offset(path: &Path, offset: &str) {
     std::fs::write(path.with_extension("new"), offset).unwrap();

@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test program uses a part of this module")]
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
+pub mod clock;
 pub mod golden;
 
 use std::{

@@ -35,7 +35,7 @@ impl Reader {
         let read_reduced_committee = async {
             // An index that is vacant in an old configuration may have been filled since.
             let poll = Box::pin(self.poll_validators(MAX_VACANCY_AGE, self.get_deadline())).await;
-            let vacant_count = self.list_validator_keys().iter().filter(|x| x.is_none()).count();
+            let vacant_count = self.count_vacancies();
             if poll.is_err() || vacant_count == 0 {
                 return pending().await;
             }

@@ -4,10 +4,10 @@
 //! While a stream is open, the same connections carry the payloads that gateways push.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -35,9 +35,13 @@ const PUSH_QUEUE_LENGTH: usize = 2;
 
 /// A response, or the description of the connection's failure.
 pub(super) type Response = Result<ServerMessage, String>;
+/// The validators whose messages had partly arrived, each with all the bytes that it had sent.
+pub(super) type PartialSizes = BTreeSet<(ValidatorIndex, u64)>;
 /// The reason for which a connection ended.
 type ConnectionEnd = Result<std::convert::Infallible, Box<dyn std::error::Error + Send + Sync>>;
 type Request = (ClientRequest, mpsc::Sender<Response>);
+/// The `partial_bytes` and the `complete_bytes` of a [`ConnectionHandle`].
+type Gauges = (Arc<AtomicUsize>, Arc<AtomicU64>);
 /// By request id.
 type Waiters = Mutex<HashMap<u64, Waiter>>;
 
@@ -54,9 +58,16 @@ struct ConnectionHandle {
     validator_key: Option<PublicKey>,
     /// The bytes that have arrived of an incomplete message.
     partial_bytes: Arc<AtomicUsize>,
+    /// The bytes of the complete messages, on this connection and on its predecessors.
+    complete_bytes: Arc<AtomicU64>,
 }
 
 impl ConnectionHandle {
+    fn count_received_bytes(&self) -> u64 {
+        let partial_bytes = self.partial_bytes.load(Ordering::Relaxed) as u64;
+        self.complete_bytes.load(Ordering::Relaxed) + partial_bytes
+    }
+
     fn is_receiving(&self) -> bool {
         !self.requests.is_closed() && self.partial_bytes.load(Ordering::Relaxed) > 0
     }
@@ -104,6 +115,26 @@ impl ConnectionPool {
         self.connections.lock().values().any(ConnectionHandle::is_receiving)
     }
 
+    /// Returns about the number of bytes that `validator` has ever sent.
+    pub fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+        self.connections.lock().get(&validator).map_or(0, ConnectionHandle::count_received_bytes)
+    }
+
+    /// Returns whether a large message of `validator`, or else of any, has partly arrived and has
+    /// grown since the last call with `sizes`.
+    pub fn check_progress(
+        &self,
+        validator: Option<ValidatorIndex>,
+        sizes: &mut PartialSizes,
+    ) -> bool {
+        let connections = self.connections.lock();
+        let receiving = (connections.iter())
+            .filter(|(index, x)| x.is_receiving() && validator.is_none_or(|only| only == **index));
+        let current = receiving.map(|(&index, x)| (index, x.count_received_bytes())).collect();
+        let previous = std::mem::replace(sizes, current);
+        !sizes.is_subset(&previous)
+    }
+
     fn get_connection(&self, validator: ValidatorIndex) -> mpsc::Sender<Request> {
         let mut connections = self.connections.lock();
         let validator_key = self.endpoint.find_validator_key(validator);
@@ -112,10 +143,13 @@ impl ConnectionPool {
         if connections.get(&validator).is_none_or(is_outdated) {
             let (sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
             let (endpoint, partial_bytes) = (Arc::clone(&self.endpoint), Arc::default());
-            tokio::spawn(run_connection(endpoint, validator, requests, Arc::clone(&partial_bytes)));
+            let earlier_bytes = connections.get(&validator).map(|x| x.count_received_bytes());
+            let complete_bytes = Arc::new(AtomicU64::new(earlier_bytes.unwrap_or(0)));
+            let gauges = (Arc::clone(&partial_bytes), Arc::clone(&complete_bytes));
+            tokio::spawn(run_connection(endpoint, validator, requests, gauges));
             connections.insert(
                 validator,
-                ConnectionHandle { requests: sender, validator_key, partial_bytes },
+                ConnectionHandle { requests: sender, validator_key, partial_bytes, complete_bytes },
             );
         }
         connections[&validator].requests.clone()
@@ -126,12 +160,12 @@ async fn run_connection(
     endpoint: Arc<Endpoint>,
     validator: ValidatorIndex,
     mut requests: mpsc::Receiver<Request>,
-    partial_bytes: Arc<AtomicUsize>,
+    gauges: Gauges,
 ) {
     let waiters = Waiters::default();
     let Err(cause) = match endpoint.connect(validator).await {
         Ok((reader, writer)) => tokio::select! {
-            result = read_responses(reader, &waiters, partial_bytes) => result,
+            result = read_responses(reader, &waiters, gauges) => result,
             result = write_requests(writer, &mut requests, &waiters) => result,
         },
         Err(error) => Err(error.into()),
@@ -146,7 +180,7 @@ async fn run_connection(
 async fn read_responses(
     mut reader: MessageReader,
     waiters: &Waiters,
-    partial_bytes: Arc<AtomicUsize>,
+    (partial_bytes, complete_bytes): Gauges,
 ) -> ConnectionEnd {
     reader.set_progress_gauge(Arc::clone(&partial_bytes));
     let mut checked_bytes = 0;
@@ -166,6 +200,7 @@ async fn read_responses(
             return Err(format!("the validator sent nothing for {IDLE_TIMEOUT:?}").into());
         };
         let bytes = bytes?.ok_or("the validator closed the connection")?;
+        complete_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         let (request_id, message) = wire::decode_message::<(u64, ServerMessage)>(&bytes)?;
         // The requester may have got its answer elsewhere.
         let Some(waiter) = waiters.lock().get(&request_id).cloned() else { continue };

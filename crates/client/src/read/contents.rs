@@ -3,7 +3,9 @@
 use std::{slice, time::Duration};
 
 use pelham_crypto::envelope::{OpenedPayload, PayloadOpening};
-use pelham_types::{Entry, Height, client_protocol::PayloadResult, derive_transfer_id};
+use pelham_types::{
+    Entry, Height, client_protocol::OBSERVER, client_protocol::PayloadResult, derive_transfer_id,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{ReadOptions, Reader};
@@ -98,7 +100,8 @@ impl Reader {
             self.refresh_configuration(get_max_height(entries)).await?;
             self.check_access(entries)?;
         }
-        let stored_payloads = self.get_payloads(entries, options.validator).await?;
+        let stored_payloads =
+            self.get_payloads(entries, options.validator.filter(|x| *x != OBSERVER)).await?;
         let (indexes, envelopes): (Vec<_>, Vec<_>) = (stored_payloads.iter().enumerate())
             .filter_map(|(index, stored)| match (entries[index].get_entry(), stored) {
                 (entry, PayloadResult::Available(bytes))

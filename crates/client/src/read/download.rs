@@ -51,6 +51,8 @@ struct SharedState {
     window: DownloadWindow,
     /// Each queue and the numbers of its reads that have a part to send. The first has its turn.
     queues: VecDeque<(u64, BTreeSet<u64>)>,
+    /// The time since which `queues` has not been empty.
+    backlogged_since_us: Option<u64>,
     /// The last number of a read or a queue.
     last_number: u64,
     delivered_at_us: u64,
@@ -103,6 +105,7 @@ impl Downloads {
         let state = SharedState {
             window: DownloadWindow::new(horizon_us),
             queues: VecDeque::new(),
+            backlogged_since_us: None,
             last_number: 0,
             delivered_at_us: 0,
             retained: BTreeMap::new(),
@@ -113,6 +116,17 @@ impl Downloads {
 
     pub fn is_idle(&self) -> bool {
         self.state.lock().window.is_idle()
+    }
+
+    /// Returns whether reads have waited for the window without a pause for a whole horizon.
+    pub fn is_backlogged(&self, now_us: u64) -> bool {
+        let state = self.state.lock();
+        let horizon_us = state.window.get_stall_timeout_us() / 2;
+        state.backlogged_since_us.is_some_and(|since_us| now_us >= since_us + horizon_us)
+    }
+
+    pub fn record_push(&self, now_us: u64, size_bytes: usize) {
+        self.state.lock().window.record_push(now_us, size_bytes);
     }
 
     pub fn create_queue(&self) -> u64 {
@@ -127,7 +141,8 @@ impl SharedState {
     }
 
     /// Makes the read `number` wait in `queue`, and returns whether it is its turn.
-    fn enqueue_read(&mut self, queue: u64, number: u64) -> bool {
+    fn enqueue_read(&mut self, now_us: u64, queue: u64, number: u64) -> bool {
+        self.backlogged_since_us.get_or_insert(now_us);
         match self.queues.iter_mut().find(|(other, _)| *other == queue) {
             Some((_, numbers)) => _ = numbers.insert(number),
             None => self.queues.push_back((queue, [number].into())),
@@ -139,6 +154,7 @@ impl SharedState {
     fn remove_read(&mut self, number: u64) -> bool {
         let was_waiting = self.queues.iter_mut().any(|(_, numbers)| numbers.remove(&number));
         self.queues.retain(|(_, numbers)| !numbers.is_empty());
+        self.backlogged_since_us.take_if(|_| self.queues.is_empty());
         was_waiting
     }
 }
@@ -157,11 +173,15 @@ impl Reader {
         while download.missing_count > 0 {
             let window_change = self.downloads.window_signal.notified();
             download.expire_parts();
+            download.claim_pushes();
             while let Some(part) = download.start_part() {
                 fetches.push(async move {
                     let selected = Vec::from_iter(part.indexes.iter().map(|&x| entries[x].clone()));
                     (self.fetch_part(&selected, validator, is_urgent, Some(&part)).await, part)
                 });
+            }
+            if download.missing_count == 0 {
+                break;
             }
             let active_at_us = started_at_us.max(self.downloads.state.lock().delivered_at_us);
             let idle_time = Duration::from_micros(self.replicas.get_time_us() - active_at_us);
@@ -230,7 +250,7 @@ impl<'a> Download<'a> {
             }
             return None;
         }
-        if !state.enqueue_read(self.queue, number) {
+        if !state.enqueue_read(reader.replicas.get_time_us(), self.queue, number) {
             return None;
         }
         let max_bytes = state.window.get_part_bytes().min(self.max_part_bytes);
@@ -257,6 +277,22 @@ impl<'a> Download<'a> {
         let state = Mutex::default();
         self.parts.push(Arc::new(Part { reader, indexes, size_bytes, started_at_us, state }));
         self.parts.last().cloned()
+    }
+
+    /// Takes the unsent payloads that have been pushed since the read started, if it is this read's turn.
+    fn claim_pushes(&mut self) {
+        let next_number = (self.reader.downloads.state.lock().queues.front())
+            .and_then(|(_, numbers)| numbers.first().copied());
+        if next_number != Some(self.number) {
+            return;
+        }
+        let mut cache = self.reader.prefetcher.cache.lock();
+        self.unsent.retain(|&index| {
+            let payload = cache.claim_payload(&self.entries[index].get_entry().instruction);
+            self.missing_count -= usize::from(payload.is_some());
+            self.results[index] = payload.map(PayloadResult::Available);
+            self.results[index].is_none()
+        });
     }
 
     fn expire_parts(&mut self) {
@@ -389,5 +425,22 @@ impl Part<'_> {
 impl Drop for Part<'_> {
     fn drop(&mut self) {
         self.leave_window();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn downloads_are_backlogged_after_a_horizon_without_an_empty_queue() {
+        let downloads = Downloads::new(500);
+        downloads.state.lock().enqueue_read(0, 1, 1);
+        downloads.state.lock().enqueue_read(400, 1, 2);
+        downloads.state.lock().remove_read(1);
+        assert_eq!([499, 500].map(|now_us| downloads.is_backlogged(now_us)), [false, true]);
+        downloads.state.lock().remove_read(2);
+        downloads.state.lock().enqueue_read(600, 1, 3);
+        assert!(!downloads.is_backlogged(1099));
     }
 }

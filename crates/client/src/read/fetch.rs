@@ -10,14 +10,15 @@ use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnord
 use pelham_flow::{HedgedFetch, Redundancy, Verdict};
 use pelham_types::{
     MemberSet, ProofError, ValidatorIndex,
-    client_protocol::{ClientRequest, Refusal, ServerMessage},
+    client_protocol::{ClientRequest, OBSERVER, Refusal, ServerMessage},
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Reader,
-    connection::Response,
+    connection::{PartialSizes, Response},
     download::Part,
+    link_probe::PageSources,
     ranked_peers::{RankedPeers, RequestTracker},
 };
 use crate::ReadError;
@@ -51,7 +52,7 @@ pub(super) struct Fetch<'a> {
     deadline: Instant,
     responses: FuturesUnordered<BoxFuture<'a, (ValidatorIndex, Response, RequestTracker<'a>)>>,
     /// The validators with a request in `responses`.
-    in_flight: MemberSet,
+    in_flight: PageSources,
     /// The validators that have sent a valid answer. They are not asked again.
     pub answered: MemberSet,
     /// Whether the first answer may be a proof, so that only one validator is asked for it.
@@ -67,9 +68,20 @@ impl Reader {
         request: ClientRequest,
         pinned: Option<ValidatorIndex>,
     ) -> Fetch<'_> {
+        self.start_fetch_with_added(request, pinned, &[])
+    }
+
+    /// Like [`Self::start_fetch`], and asks the `added` validators after those of the genesis.
+    pub(super) fn start_fetch_with_added(
+        &self,
+        request: ClientRequest,
+        pinned: Option<ValidatorIndex>,
+        added: &[ValidatorIndex],
+    ) -> Fetch<'_> {
         let (peers, order) = match pinned {
+            Some(OBSERVER) => (&self.pinned_validators, Vec::new()),
             Some(validator) => (&self.pinned_validators, vec![validator]),
-            None => (&self.validators, self.validators.rank_peers()),
+            None => (&self.validators, [&self.validators.rank_peers(), added].concat()),
         };
         let hedging = HedgedFetch::new(order, Redundancy::Spare);
         Fetch { pinned, ..Fetch::new(self, request, peers, hedging) }
@@ -79,13 +91,6 @@ impl Reader {
     pub(super) fn get_deadline(&self) -> Instant {
         let (now, read_timeout) = (Instant::now(), self.endpoint.options.read_timeout);
         now + read_timeout.min(Duration::from_secs(u32::MAX.into()))
-    }
-
-    /// Returns whether responses of f + k + 1 of `sources` are arriving. One of them is then honest
-    /// and unimpaired, so a further copy of a page would only take a share of the client's link.
-    pub(super) fn has_enough_page_copies(&self, sources: &MemberSet) -> bool {
-        let receiving = sources.iter().filter(|&source| self.connections.is_receiving(source));
-        receiving.count() >= self.endpoint.network.bounds.get_unimpaired_quorum()
     }
 
     pub(super) fn build_timeout_error(&self, cause: &str) -> ReadError {
@@ -112,7 +117,7 @@ impl<'a> Fetch<'a> {
             requested_at_us,
             deadline,
             responses,
-            in_flight: MemberSet::default(),
+            in_flight: PageSources::default(),
             answered,
             may_get_proof: true,
             cause,
@@ -140,6 +145,19 @@ impl<'a> Fetch<'a> {
         target_count: usize,
         verify: impl Fn(ServerMessage) -> F,
     ) -> Result<T, ReadError> {
+        if self.reader.endpoint.options.observer_address.is_some() || self.pinned == Some(OBSERVER)
+        {
+            let Self { reader, request, deadline, .. } = self;
+            if self.pinned == Some(OBSERVER) {
+                return Box::pin(reader.read_from_observer(request, *deadline, verify)).await;
+            }
+            if self.pinned.is_none()
+                && let Some(answer) =
+                    Box::pin(reader.try_observer(request, *deadline, &verify)).await
+            {
+                return Ok(answer);
+            }
+        }
         let validator_count = self.reader.endpoint.validator_order.len();
         if let Some(validator) = self.pinned.filter(|&x| usize::from(x) >= validator_count) {
             return Err(ReadError::UnknownValidator(validator));
@@ -155,13 +173,11 @@ impl<'a> Fetch<'a> {
         let (is_part, is_page, pinned) = (self.part.is_some(), self.is_page_request(), self.pinned);
         let is_entry_read =
             matches!(self.request, ClientRequest::Lookup { .. } | ClientRequest::Payloads { .. });
-        let is_receiving = || match pinned {
-            Some(validator) => reader.connections.is_receiving(validator),
-            None => reader.connections.is_any_receiving(),
-        };
+        let mut partial_sizes = PartialSizes::new();
+        let mut is_arriving = || reader.connections.check_progress(pinned, &mut partial_sizes);
         let wait_for_timeout = async {
             sleep_until(deadline).await;
-            for _ in (1..MAX_PAGE_TIMEOUT_COUNT).take_while(|_| is_page && is_receiving()) {
+            for _ in (1..MAX_PAGE_TIMEOUT_COUNT).take_while(|_| is_page && is_arriving()) {
                 sleep_until(reader.get_deadline()).await;
             }
             let get_wait = || reader.endpoint.options.read_timeout + deadline.elapsed();
@@ -214,20 +230,27 @@ impl<'a> Fetch<'a> {
     ) -> (ValidatorIndex, Response, RequestTracker<'a>) {
         let mut poll_at_us = self.send_requests(missing_count);
         loop {
+            let (reader, peers) = (self.reader, self.peers);
+            let sources =
+                (self.is_page_request() && self.pinned.is_none()).then(|| self.in_flight.clone());
+            let wait_for_hedge = async move {
+                peers.wait_until(poll_at_us).await;
+                if let Some(sources) = sources {
+                    Box::pin(reader.wait_for_spare_link(sources)).await;
+                }
+            };
             tokio::select! {
                 biased;
                 Some(result) = self.responses.next() => {
-                    self.in_flight.remove(result.0);
+                    self.in_flight.remove_source(result.0);
                     return result;
                 }
-                () = self.peers.wait_until(poll_at_us) => {}
+                () = wait_for_hedge => {}
             }
             let now_us = self.peers.get_time_us();
             let is_postponed =
                 |x: &Part| !x.is_retired() && !x.may_hedge(now_us, self.requested_at_us);
-            let must_wait = self.part.is_some_and(is_postponed)
-                || (self.is_page_request() && self.reader.has_enough_page_copies(&self.in_flight));
-            poll_at_us = match must_wait && !self.responses.is_empty() {
+            poll_at_us = match self.part.is_some_and(is_postponed) && !self.responses.is_empty() {
                 // The delay shrinks as other parts arrive.
                 true => Some(now_us + PACING_INTERVAL_US),
                 false => self.send_requests(missing_count),
@@ -249,7 +272,7 @@ impl<'a> Fetch<'a> {
             let tracker = peers.track_request(validator);
             responses.push(response.map(move |x| (validator, x, tracker)).boxed());
             part.inspect(|part| part.record_request(validator));
-            self.in_flight.insert(validator);
+            self.in_flight.add_source(&reader.connections, validator);
             self.requested_at_us = now_us;
         }
         hedging.get_deadline_us(now_us)

@@ -2,21 +2,27 @@
 //!
 //! A request for the next page waits for its block, so no timeout can tell a slow validator from a
 //! slow round. Instead several *sources* race, each with one request in flight, and the first
-//! page that extends the stream counts. The sources are the member's own validator and the last
-//! winner, or the last few while the own validator lags. At intervals one more validator joins one
+//! page that extends the stream counts. The sources are the *primary* and the last
+//! winner, or the last few while the primary lags. At intervals one more validator joins one
 //! race, so sources that all delay lose.
 //!
+//! The primary is the member's own validator. But a validator scans each block once for each
+//! partition, so most streams of small partitions use another one, which they replace when it lags.
+//!
 //! Copies of large pages would saturate a large bank's machine. So its further sources are only
-//! asked for the next header, and for the page if that has not followed within a tick.
+//! asked for the next header, and for the page if that has not followed within a tick. They would
+//! also fill a slow link. So beside an arriving page, a validator joins only after a probe of the
+//! link, except in the first second of a current stream's page.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures_util::future::OptionFuture;
 use pelham_flow::{
     Verdict,
     config::{FAULT_MEMORY_US, LARGE_PAGE_ENTRIES, PAGE_SOURCE_COUNT},
 };
 use pelham_types::{
-    MemberSet, ValidatorIndex,
+    Partition, ValidatorIndex,
     client_protocol::{ClientRequest, Cursor, ServerMessage},
 };
 use tokio::{
@@ -26,10 +32,11 @@ use tokio::{
 };
 
 use super::{
-    Reader, StreamOptions,
+    Reader,
     account_page::AccountPageQuery,
-    connection::Response,
+    connection::{PartialSizes, Response},
     fetch::{MAX_PAGE_TIMEOUT_COUNT, judge_response},
+    link_probe::PageSources,
     page::Page,
 };
 use crate::ReadError;
@@ -37,8 +44,8 @@ use crate::ReadError;
 /// A source that has sent an invalid page waits this many times longer than one that has failed.
 const INVALID_DELAY_FACTOR: u32 = 32;
 const MAX_EXPLORATION_INTERVAL: Duration = Duration::from_secs(1);
-/// The same while many copies are arriving. On a slow link, a copy each second would keep all from ending.
-const MAX_RECEIVING_INTERVAL: Duration = Duration::from_secs(30);
+/// Of the partitions with at most this many buckets, only the first reads from the own validator.
+const MAX_SMALL_PARTITION_BUCKETS: u32 = Partition::BUCKET_COUNT / 4;
 
 /// A page, or an error and its time.
 pub(super) type PageResult = Result<Page, (ReadError, Instant)>;
@@ -52,12 +59,16 @@ struct Follower {
     source_count: usize,
     /// The member's entries in a recent page. It rises at once and falls slowly.
     page_entry_count: u64,
-    /// The start of the page that the own validator was last asked for.
-    own_cursor: Cursor,
-    /// The last time at which another source won while the own validator was a whole page behind.
-    own_lagged_at: Instant,
+    /// The source that takes part in every race.
+    primary: ValidatorIndex,
+    /// The start of the page that the primary was last asked for.
+    primary_cursor: Cursor,
+    /// The last time at which another source won while the primary was a whole page behind.
+    primary_lagged_at: Instant,
     requests: JoinSet<(ValidatorIndex, Cursor, bool, Response)>,
-    in_flight: MemberSet,
+    in_flight: PageSources,
+    /// Whether the last page has reached the newest block.
+    is_current: bool,
     next_allowed_at: BTreeMap<ValidatorIndex, Instant>,
     explored_at: Instant,
     /// Whether a probe may lead to a copy of a page that is arriving. Each exploration allows one.
@@ -65,28 +76,25 @@ struct Follower {
     exploration_interval: Duration,
 }
 
-/// Reads consecutive pages from `from` on, whenever `pages` has room.
+/// Reads consecutive pages from the start of `query` on, whenever `pages` has room.
 pub(super) async fn follow_ledger(
     reader: Arc<Reader>,
-    StreamOptions { include_outgoing, read, .. }: StreamOptions,
-    include_records: bool,
-    from: Cursor,
+    query: AccountPageQuery,
+    validator: Option<ValidatorIndex>,
     pages: mpsc::Sender<PageResult>,
 ) {
+    let sources = order_sources(&reader.endpoint.validator_order, query.partition);
     let mut follower = Follower {
-        query: AccountPageQuery {
-            from,
-            min_height: read.min_height,
-            include_outgoing,
-            include_records,
-        },
-        sources: reader.endpoint.validator_order.clone(),
+        query,
+        primary: sources[0],
+        sources,
         source_count: 1,
         page_entry_count: 0,
-        own_cursor: from,
-        own_lagged_at: Instant::now(),
+        primary_cursor: query.from,
+        primary_lagged_at: Instant::now(),
         requests: JoinSet::new(),
-        in_flight: MemberSet::default(),
+        in_flight: PageSources::default(),
+        is_current: false,
         next_allowed_at: BTreeMap::new(),
         explored_at: Instant::now(),
         may_copy: false,
@@ -95,12 +103,13 @@ pub(super) async fn follow_ledger(
     };
     while let Ok(permit) = pages.reserve().await {
         let query = follower.query;
-        let result = match read.validator {
-            None => follower.read_page().await,
-            validator => {
-                let verify = |response| query.verify_response(&reader, response);
-                reader.start_fetch(query.get_request(), validator).next_answer(1, verify).await
-            }
+        let (request, verify) = (query.get_request(), |x| query.verify_response(&reader, x));
+        let result = match validator {
+            None => match reader.try_observer(&request, reader.get_deadline(), verify).await {
+                Some(page) => Ok(page),
+                None => follower.read_page().await,
+            },
+            validator => reader.start_fetch(request, validator).next_answer(1, verify).await,
         };
         if let Ok(page) = &result {
             follower.query.from = page.next;
@@ -109,10 +118,19 @@ pub(super) async fn follow_ledger(
     }
 }
 
+/// Returns `validator_order`, which starts with the own validator, with the primary of `partition` first.
+fn order_sources(validator_order: &[ValidatorIndex], partition: Partition) -> Vec<ValidatorIndex> {
+    let mut sources = validator_order.to_vec();
+    if partition.count_buckets() <= MAX_SMALL_PARTITION_BUCKETS {
+        sources.rotate_left(partition.get_first_bucket() as usize % validator_order.len());
+    }
+    sources
+}
+
 impl Follower {
     async fn read_page(&mut self) -> Result<Page, ReadError> {
         let (started_at, mut cause) = (Instant::now(), "no validator answered".to_string());
-        let mut timeout_count = 0;
+        let (mut timeout_count, mut partial_sizes) = (0, PartialSizes::new());
         let page = loop {
             let deadline = self.reader.get_deadline();
             if let Ok(page) = timeout_at(deadline, self.race_sources(started_at, &mut cause)).await
@@ -121,45 +139,65 @@ impl Follower {
             }
             timeout_count += 1;
             // After an error, the caller may drop the stream, and with it the partial page.
-            if timeout_count == MAX_PAGE_TIMEOUT_COUNT || !self.is_receiving() {
+            if timeout_count == MAX_PAGE_TIMEOUT_COUNT
+                || !self.is_receiving()
+                || !self.reader.connections.check_progress(None, &mut partial_sizes)
+            {
                 return Err(self.reader.build_timeout_error(&cause));
             }
         };
-        if self.own_cursor < self.query.from {
-            self.own_lagged_at = Instant::now();
+        if self.primary_cursor < self.query.from {
+            self.primary_lagged_at = Instant::now();
+            if self.primary != self.reader.endpoint.validator_order[0] {
+                (self.primary, self.primary_cursor) = (self.sources[0], page.next);
+            }
         }
         self.page_entry_count = page.entry_count.max(self.page_entry_count * 3 / 4);
-        let is_own_lagging = self.own_lagged_at.elapsed() < Duration::from_micros(FAULT_MEMORY_US);
+        let is_primary_lagging =
+            self.primary_lagged_at.elapsed() < Duration::from_micros(FAULT_MEMORY_US);
         // On a slow link, copies of a large page of old blocks would delay it further.
-        self.source_count = if is_own_lagging && !page.is_full { PAGE_SOURCE_COUNT } else { 1 };
-        let read_time = started_at.elapsed().min(self.reader.endpoint.options.read_timeout);
-        let min_interval = if page.is_full { 4 * read_time } else { Duration::ZERO };
-        self.exploration_interval = self.reader.retry_delay.max(min_interval);
+        self.source_count = if is_primary_lagging && !page.is_full { PAGE_SOURCE_COUNT } else { 1 };
+        let min_interval = if page.is_full { 4 * started_at.elapsed() } else { Duration::ZERO };
+        self.exploration_interval =
+            self.reader.retry_delay.max(min_interval.min(MAX_EXPLORATION_INTERVAL));
+        self.is_current = !page.is_full;
         Ok(page)
     }
 
     async fn race_sources(&mut self, started_at: Instant, cause: &mut String) -> Page {
         let (reader, next) = (self.reader.clone(), self.query.from);
+        // The readers of a bank's partitions would together overload its lagging validator.
+        let is_primary_spare = self.source_count > 1
+            && self.query.partition != Partition::ALL
+            && self.primary != self.sources[0];
+        let mut link_probe = None;
         loop {
-            self.start_request(reader.endpoint.validator_order[0], next, false);
+            self.start_request(self.primary, next, is_primary_spare);
             for index in 0..self.source_count.min(self.sources.len()) {
                 self.start_request(self.sources[index], next, index > 0);
             }
-            // The pushes of a live stream are also partial messages, so its first explorations never wait.
-            let is_postponed = started_at.elapsed() >= MAX_EXPLORATION_INTERVAL
-                && reader.has_enough_page_copies(&self.in_flight);
-            if !is_postponed && self.explored_at.elapsed() >= self.exploration_interval {
-                self.explore_validator();
-            }
-            let poll_at = match is_postponed {
-                true => Instant::now() + reader.retry_delay,
-                false => self.explored_at + self.exploration_interval,
-            };
+            // A page of a backlog is not due before its own interval has passed.
+            let since =
+                if self.is_current { self.explored_at } else { self.explored_at.max(started_at) };
+            let explore_at = since + self.exploration_interval;
             let (validator, from, is_probe, response) = tokio::select! {
                 Some(Ok(result)) = self.requests.join_next() => result,
-                () = sleep_until(poll_at) => continue,
+                () = sleep_until(explore_at), if link_probe.is_none() => {
+                    // The pushes of a current stream are partial messages too.
+                    if self.is_current && started_at.elapsed() < MAX_EXPLORATION_INTERVAL {
+                        self.explore_validator();
+                    } else {
+                        link_probe = Some(Box::pin(reader.wait_for_spare_link(self.in_flight.clone())));
+                    }
+                    continue;
+                }
+                Some(()) = OptionFuture::from(link_probe.as_mut()) => {
+                    link_probe = None;
+                    self.explore_validator();
+                    continue;
+                }
             };
-            self.in_flight.remove(validator);
+            self.in_flight.remove_source(validator);
             if is_probe && matches!(response, Ok(ServerMessage::Header(_))) {
                 if from == next && (!self.is_receiving() || std::mem::take(&mut self.may_copy)) {
                     self.start_request(validator, next, false);
@@ -199,22 +237,13 @@ impl Follower {
     }
 
     fn is_receiving(&self) -> bool {
-        self.count_arriving_copies() > 0
-    }
-
-    fn count_arriving_copies(&self) -> u32 {
-        let connections = &self.reader.connections;
-        self.in_flight.iter().filter(|&source| connections.is_receiving(source)).count() as u32
+        self.in_flight.is_receiving(&self.reader.connections)
     }
 
     /// Asks one more validator. The interval doubles until a page arrives.
     fn explore_validator(&mut self) {
         self.may_copy = true;
-        // The limit doubles with each arriving copy after the second. On a slow link each exploration
-        // adds a copy, but a validator that trickles counts only once.
-        let factor = 2_u32.saturating_pow(self.count_arriving_copies().saturating_sub(2));
-        let max_interval = MAX_RECEIVING_INTERVAL.min(factor * MAX_EXPLORATION_INTERVAL);
-        let max_interval = self.exploration_interval.max(max_interval);
+        let max_interval = self.exploration_interval.max(MAX_EXPLORATION_INTERVAL);
         self.exploration_interval = max_interval.min(2 * self.exploration_interval);
         self.explored_at = Instant::now();
         if let Some(&validator) = self.sources.get(self.source_count) {
@@ -226,11 +255,11 @@ impl Follower {
     /// Does nothing if `validator` has a request in flight. If it `is_spare` and pages are large, the
     /// request is a *probe* for the header.
     fn start_request(&mut self, validator: ValidatorIndex, from: Cursor, is_spare: bool) {
-        if !self.in_flight.insert(validator) {
+        if !self.in_flight.add_source(&self.reader.connections, validator) {
             return;
         }
-        if validator == self.reader.endpoint.validator_order[0] {
-            self.own_cursor = from;
+        if validator == self.primary {
+            self.primary_cursor = from;
         }
         let is_probe = is_spare && self.page_entry_count >= LARGE_PAGE_ENTRIES;
         let request = match is_probe {
@@ -248,5 +277,24 @@ impl Follower {
             }
             (validator, from, is_probe, response)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn small_partitions_have_distinct_primaries_and_large_ones_the_own_validator() {
+        let order = Vec::from_iter(ValidatorIndex::iter_first(120));
+        let collect_primaries = |count| {
+            let partitions = (0..count).map(|index| Partition::new(index, count).unwrap());
+            BTreeSet::from_iter(partitions.map(|partition| order_sources(&order, partition)[0]))
+        };
+        let primaries = [1, 3, 4, 16].map(collect_primaries);
+        assert!(primaries.iter().all(|set| set.contains(&order[0])));
+        assert_eq!(primaries.map(|set| set.len()), [1, 1, 4, 16]);
     }
 }

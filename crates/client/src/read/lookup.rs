@@ -16,7 +16,9 @@ use tokio::{
     time::{sleep, timeout_at},
 };
 
-use super::{Lookup, ReadOptions, Reader, count_required_claims, fetch::InvalidResponse};
+use super::{
+    ClaimRule, Lookup, ReadOptions, Reader, count_required_claims, fetch::InvalidResponse,
+};
 use crate::{ReadError, proof::ProvedRange};
 
 /// The time for which a batch collects ids.
@@ -72,10 +74,11 @@ impl Reader {
     ) -> Result<Lookup, ReadError> {
         let query = LookupQuery { debtor, id, min_height: self.get_min_height(options) };
         let Some(validator) = options.validator else { return self.confirm_lookup(query).await };
-        let height = match self.run_lookup(query, Some(validator), 1).await? {
-            Lookup::Absent { height } => height,
-            found => return Ok(found),
-        };
+        let height =
+            match self.run_lookup(query, Some(validator), ClaimRule::from_one_claim()).await? {
+                Lookup::Absent { height } => height,
+                found => return Ok(found),
+            };
         match self.confirm_lookup(LookupQuery { min_height: height, ..query }).await? {
             Lookup::Found(entry) if entry.get_header().height <= height => {
                 let height = entry.get_header().height;
@@ -91,10 +94,10 @@ impl Reader {
             biased;
             result = self.poll_ahead(MAX_COMMITTEE_AGE) => {
                 result?;
-                self.run_lookup(query, None, self.get_poll_claim_count()).await?
+                self.run_lookup(query, None, self.get_claim_rule()).await?
             }
             // A proved entry needs no poll.
-            Ok(found @ Lookup::Found(_)) = self.run_lookup(query, None, self.get_poll_claim_count()) => found,
+            Ok(found @ Lookup::Found(_)) = self.run_lookup(query, None, self.get_claim_rule()) => found,
         };
         if let Lookup::Absent { height } = lookup {
             self.record_height(height);
@@ -107,7 +110,7 @@ impl Reader {
         &self,
         LookupQuery { debtor, id, min_height }: LookupQuery,
         validator: Option<ValidatorIndex>,
-        claim_count: usize,
+        ClaimRule { count: claim_count, added, .. }: ClaimRule,
     ) -> Result<Lookup, ReadError> {
         let verify = |response| async move {
             match response {
@@ -129,7 +132,8 @@ impl Reader {
             }
         };
         let request = ClientRequest::Lookup { debtor, id, min_height };
-        let (mut fetch, mut lowest_height) = (self.start_fetch(request, validator), Height::MAX);
+        let (mut fetch, mut lowest_height) =
+            (self.start_fetch_with_added(request, validator, &added), Height::MAX);
         for _ in 0..claim_count {
             match fetch.next_answer(claim_count, verify).await? {
                 Lookup::Absent { height } => lowest_height = lowest_height.min(height),
@@ -152,7 +156,9 @@ impl Reader {
             if let Ok(_permit) = batcher.direct_permits.try_acquire() {
                 let min_height = self.get_min_height(options);
                 let query = LookupQuery { debtor: self.endpoint.member, id, min_height };
-                if let found @ Lookup::Found(_) = Box::pin(self.run_lookup(query, None, 1)).await? {
+                if let found @ Lookup::Found(_) =
+                    Box::pin(self.run_lookup(query, None, ClaimRule::from_one_claim())).await?
+                {
                     return Ok(found);
                 }
             }
@@ -218,11 +224,11 @@ impl Reader {
         self.poll_ahead(MAX_COMMITTEE_AGE).await?;
         let is_absent = |count: usize| count < self.endpoint.network.bounds.get_weak_quorum();
         loop {
-            let (keys, required_count) = (self.list_validator_keys(), self.get_poll_claim_count());
+            let (keys, rule) = (self.list_validator_keys(), self.get_claim_rule());
             let PresenceClaims { claim_count, present_counts, lowest_height } =
-                self.collect_presence(ids.clone(), min_height, required_count).await?;
+                self.collect_presence(ids.clone(), min_height, &rule).await?;
             // Fewer claims of an absence suffice only if none is from a replaced validator.
-            if present_counts.iter().any(|&x| is_absent(x) && claim_count - x < required_count) {
+            if present_counts.iter().any(|&x| is_absent(x) && claim_count - x < rule.count) {
                 Box::pin(self.poll_validators(MIN_POLL_AGE, self.get_deadline())).await?;
                 if self.list_validator_keys() != keys {
                     continue;
@@ -240,7 +246,7 @@ impl Reader {
         &self,
         ids: Vec<TransferId>,
         min_height: Height,
-        required_count: usize,
+        &ClaimRule { count: required_count, ref added, .. }: &ClaimRule,
     ) -> Result<PresenceClaims, ReadError> {
         let (id_count, bounds) = (ids.len(), self.endpoint.network.bounds);
         let absence_count = self.limit_to_quorum(count_required_claims(bounds));
@@ -252,7 +258,8 @@ impl Reader {
             }
             _ => ready(Err(InvalidResponse::Mismatch)),
         };
-        let mut fetch = self.start_fetch(ClientRequest::Presence { ids, min_height }, None);
+        let mut fetch =
+            self.start_fetch_with_added(ClientRequest::Presence { ids, min_height }, None, added);
         let (mut present_counts, mut lowest_height) = (vec![0; id_count], Height::MAX);
         while fetch.answered.len() < required_count
             || !is_decided(&present_counts, fetch.answered.len(), bounds, absence_count)

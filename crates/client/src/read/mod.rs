@@ -12,13 +12,17 @@
 //! Unless it names a validator, no read returns a state below one that the client has seen.
 
 mod account_page;
+mod announcers;
 mod clock;
 mod connection;
 mod contents;
 mod download;
 mod fetch;
 mod follower;
+mod ledger_source;
+mod link_probe;
 mod lookup;
+mod observer;
 mod page;
 mod payloads;
 mod poll;
@@ -47,6 +51,7 @@ use tokio::task::JoinSet;
 use self::{connection::ConnectionPool, prefetch::Prefetcher, ranked_peers::RankedPeers};
 pub use self::{
     contents::TransferContent,
+    ledger_source::LedgerSource,
     stream::{StreamOptions, StreamedTransfer, TransferStream},
 };
 use crate::{CertifiedEntry, ReadError, endpoint::Endpoint, key_follower::follow_keys};
@@ -55,6 +60,8 @@ use crate::{CertifiedEntry, ReadError, endpoint::Endpoint, key_follower::follow_
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadOptions {
     /// The only validator to read from. By default the client chooses, and fails over.
+    /// [`OBSERVER`](pelham_types::client_protocol::OBSERVER) names the observer, which has no payloads:
+    /// those still come from the validators.
     pub validator: Option<ValidatorIndex>,
     /// The height that the validator must have certified before it answers.
     pub min_height: Height,
@@ -81,6 +88,17 @@ pub struct CertifiedBlock {
     pub entries: Vec<CertifiedEntry>,
 }
 
+/// The claims that end a read for which no proof exists.
+#[derive(Default)]
+struct ClaimRule {
+    count: usize,
+    /// The validators beyond the indexes of the genesis that are asked.
+    added: Vec<ValidatorIndex>,
+    /// Whether stale validators can be as many as `count`. Only a strict poll then reveals a handover,
+    /// because a signer of the handover is among them.
+    is_tight: bool,
+}
+
 pub(crate) struct Reader {
     endpoint: Arc<Endpoint>,
     connections: ConnectionPool,
@@ -94,12 +112,20 @@ pub(crate) struct Reader {
     replicas: RankedPeers,
     prefetcher: Prefetcher,
     downloads: download::Downloads,
+    probe_schedule: parking_lot::Mutex<link_probe::ProbeSchedule>,
     /// The highest height that a read has shown to be certified.
     known_height: AtomicU64,
     poller: poll::Poller,
+    observer: observer::ObserverHealth,
     lookup_batcher: lookup::LookupBatcher,
     /// Streams and pending transfers hold the reader, so this task outlives the client as they do.
     _key_follower: JoinSet<()>,
+}
+
+impl ClaimRule {
+    fn from_one_claim() -> Self {
+        Self { count: 1, ..Self::default() }
+    }
 }
 
 impl Reader {
@@ -119,7 +145,9 @@ impl Reader {
         for tier in replicas.chunks_mut(ANNOUNCER_COUNT * REPLICA_GROUP_COUNT) {
             tier.rotate_left(offset % tier.len());
         }
-        let prefetcher = Prefetcher::new(validator_order.len());
+        // The own validator's slices would cross the bank's link too.
+        let announcer_order = replicas.iter().copied().filter(|&x| x != validator_order[0]);
+        let prefetcher = Prefetcher::new(validator_order.len(), announcer_order.collect());
         Arc::new_cyclic(|reader| Self {
             prefetcher,
             connections: ConnectionPool::new(Arc::clone(&endpoint)),
@@ -129,8 +157,10 @@ impl Reader {
             validators: RankedPeers::new(validators),
             replicas: RankedPeers::new(PeerRanking::new(replicas, timing.payload_hedge_us)),
             downloads: download::Downloads::new(timing.download_horizon_us),
+            probe_schedule: Default::default(),
             known_height: AtomicU64::new(0),
             poller: poll::Poller::new(reader.clone()),
+            observer: Default::default(),
             lookup_batcher: Default::default(),
             _key_follower: key_follower,
         })
@@ -148,12 +178,24 @@ impl Reader {
         self.known_height.fetch_max(certified_height, Ordering::Relaxed);
     }
 
-    /// Returns [`count_poll_claims`] for the known committee.
-    fn get_poll_claim_count(&self) -> usize {
-        self.limit_to_quorum(count_poll_claims(
-            self.endpoint.network.bounds,
-            self.count_vacancies(),
-        ))
+    /// Returns the claims that a poll needs under the known committee.
+    ///
+    /// Normally those are [`count_poll_claims`] from the indexes of the genesis. If a quorum can have fewer
+    /// of those, they are the claims of a quorum, to which the added validators count too.
+    fn get_claim_rule(&self) -> ClaimRule {
+        let (bounds, configuration) =
+            (self.endpoint.network.bounds, self.endpoint.get_configuration());
+        let validator_set = &configuration.committee.epoch.validator_set;
+        let indexes = validator_set.iter_validators().map(|(index, _)| index);
+        let (holders, added): (Vec<_>, Vec<_>) = indexes.partition(|&x| bounds.has_member(x));
+        let (vacant_count, quorum) =
+            (bounds.validator_count - holders.len(), usize::from(validator_set.quorum));
+        let count = count_poll_claims(bounds, vacant_count).min(quorum);
+        if count + added.len() > quorum {
+            return ClaimRule { count: quorum, added, is_tight: true };
+        }
+        let is_tight = count <= count_stale_validators(bounds, vacant_count);
+        ClaimRule { count, added: Vec::new(), is_tight }
     }
 
     /// Lowers `claim_count`, which follows from the genesis, to the quorum of the known committee.
@@ -161,14 +203,6 @@ impl Reader {
     fn limit_to_quorum(&self, claim_count: usize) -> usize {
         claim_count
             .min(self.endpoint.get_configuration().committee.epoch.validator_set.quorum.into())
-    }
-
-    /// Returns whether the known committee is *tight*: stale validators can be as many as a poll's
-    /// claims. Only a strict poll then reveals a handover, because a signer of the handover is among them.
-    fn is_committee_tight(&self) -> bool {
-        let (bounds, vacant_count) = (self.endpoint.network.bounds, self.count_vacancies());
-        self.limit_to_quorum(count_poll_claims(bounds, vacant_count))
-            <= count_stale_validators(bounds, vacant_count)
     }
 
     fn count_vacancies(&self) -> usize {

@@ -23,7 +23,7 @@ pub(super) struct Page {
     pub next: Cursor,
     /// Whether the page ends because of a size limit.
     pub is_full: bool,
-    /// The number of the member's entries, or of all entries in a page of whole blocks.
+    /// The number of entries that were downloaded, selected or not.
     pub entry_count: u64,
 }
 

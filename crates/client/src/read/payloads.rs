@@ -57,11 +57,21 @@ impl Reader {
         }
         let indexes = self.claim_payloads(entries, &mut payloads);
         let missing = Vec::from_iter(indexes.iter().map(|&index| entries[index].clone()));
+        let started_at = tokio::time::Instant::now();
         let fetched = tokio::select! {
             biased;
             () = self.wait_for_prefetch(entries, &mut payloads) => Vec::new(),
             result = self.fetch_payloads(&missing, validator) => result?,
         };
+        if !missing.is_empty() {
+            let (missing_count, elapsed_ms) = (missing.len(), started_at.elapsed().as_millis());
+            tracing::debug!(
+                missing_count,
+                fetched_count = fetched.len(),
+                elapsed_ms,
+                "read payloads"
+            );
+        }
         // The payloads that have arrived meanwhile repay their senders' credit too.
         for index in self.claim_payloads(entries, &mut payloads) {
             self.prefetcher.cache.lock().cancel_request(&entries[index].get_entry().instruction);
@@ -70,7 +80,7 @@ impl Reader {
     }
 
     /// Splits `indexes` into the payloads that are large and already requested, and those to read at
-    /// once. Also returns when the former are overdue. Records the recent payloads that no one announced.
+    /// once. Also returns when to read the former. Records the recent payloads that no one announced.
     fn plan_reads(
         &self,
         entries: &[CertifiedEntry],
@@ -89,13 +99,14 @@ impl Reader {
             } else if instruction.creditor == self.endpoint.member
                 && entry.get_header().height + LIVE_HEIGHT_COUNT >= known_height
             {
-                cache.misses.record_miss(cache.announcers);
+                cache.period.record_miss(cache.announcers);
             }
             time_us.is_some()
         });
         match requested_bytes <= MAX_COPY_BYTES {
             true => (Vec::new(), indexes, 0),
-            false => (requested, others, due_at_us),
+            // Another announcer is asked first.
+            false => (requested, others, due_at_us + self.get_announced_timeout_us()),
         }
     }
 

@@ -15,13 +15,13 @@ use std::{
 
 use parking_lot::Mutex;
 use pelham_tls::PublicKey;
-use pelham_types::{Digest, Genesis, Height, client_protocol::ClientRequest};
+use pelham_types::{Digest, Genesis, Height, ValidatorIndex, client_protocol::ClientRequest};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout_at},
 };
 
-use super::Reader;
+use super::{ClaimRule, Reader};
 use crate::{CertifiedEntry, Client, ReadError};
 
 /// The wait of a strict poll for more claims than it needs. It ends only in an outage.
@@ -172,12 +172,13 @@ impl Reader {
 
     /// Under a tight committee, each caller needs a new strict poll.
     fn limit_poll_age(&self, max_age: Duration) -> Duration {
-        if self.is_committee_tight() { Duration::ZERO } else { max_age }
+        if self.get_claim_rule().is_tight { Duration::ZERO } else { max_age }
     }
 
-    pub(super) fn list_validator_keys(&self) -> Vec<Option<PublicKey>> {
-        let validators = self.endpoint.validator_order.iter();
-        validators.map(|&index| self.endpoint.find_validator_key(index)).collect()
+    pub(super) fn list_validator_keys(&self) -> Vec<(ValidatorIndex, PublicKey)> {
+        let configuration = self.endpoint.get_configuration();
+        let validators = configuration.committee.epoch.validator_set.iter_validators();
+        validators.map(|(index, validator)| (index, validator.validator_key.0)).collect()
     }
 
     /// Raises the known height to the highest header of enough validators.
@@ -186,9 +187,12 @@ impl Reader {
             true => ClientRequest::SignedHeader,
             false => ClientRequest::Header { height: None, min_height: 0 },
         };
-        let mut fetch = self.start_fetch(request, None).with_deadline(deadline).without_proofs();
+        let ClaimRule { count: required_count, added, .. } = self.get_claim_rule();
+        let mut fetch = self
+            .start_fetch_with_added(request, None, &added)
+            .with_deadline(deadline)
+            .without_proofs();
         let bounds = self.endpoint.network.bounds;
-        let required_count = self.get_poll_claim_count();
         // That many include an honest signer of every certificate, and q always suffice.
         let signer_count = bounds.validator_count - bounds.quorum + bounds.get_weak_quorum();
         let target_count =

@@ -5,6 +5,7 @@
 //! payloads that have not arrived.
 
 use std::{
+    pin::pin,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -14,21 +15,22 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use pelham_flow::{
     Verdict,
-    config::{ANNOUNCEMENT_LEASE_US, ANNOUNCER_COUNT, FAULT_MEMORY_US},
+    config::{ANNOUNCEMENT_LEASE_US, ANNOUNCER_COUNT, FAULT_MEMORY_US, ReadTiming},
 };
 use pelham_types::{
-    Instruction, Partition, ValidatorIndex,
+    Instruction, MemberSet, Partition, ValidatorIndex,
     client_protocol::{ClientRequest, MAX_PAGE_PAYLOADS, ServerMessage},
 };
 use tokio::{
     sync::{Notify, watch},
     task::JoinSet,
-    time::{Instant, MissedTickBehavior, interval, sleep, sleep_until},
+    time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout},
 };
 
 use super::{
     Reader,
-    push_cache::{AnnouncedPayload, PushCache, PushError, VerifiedPush},
+    announcers::{AnnouncerRanking, PeriodRecord},
+    push_cache::{AnnouncedPayload, PayloadOrigin, PushCache, PushError, VerifiedPush},
 };
 
 /// The time between the handshakes with two validators, so that 120 take a quarter of a second.
@@ -40,13 +42,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Further requests would queue in the announcer's connection until they are overdue and repeated.
 const MAX_ANNOUNCER_REQUESTS: u32 = 8;
 /// Announcements, which add a tenth to a creditor's download, end after this many pushed payloads
-/// without a miss.
+/// without a period that needs them.
 const MAX_HIT_COUNT: u64 = 16_384;
 
 #[derive(Default)]
 pub(super) struct Prefetcher {
     pub cache: Mutex<PushCache>,
     pub arrival_signal: Notify,
+    /// The candidates for announcers, in an order that a group of members shares.
+    announcer_order: Vec<ValidatorIndex>,
     tasks: Mutex<Weak<PrefetchTasks>>,
     /// The partition of each [`Subscription`].
     partitions: watch::Sender<Vec<Partition>>,
@@ -65,8 +69,12 @@ struct PrefetchTasks {
 }
 
 impl Prefetcher {
-    pub fn new(validator_count: usize) -> Self {
-        Self { cache: Mutex::new(PushCache::new(validator_count)), ..Self::default() }
+    pub fn new(validator_count: usize, announcer_order: Vec<ValidatorIndex>) -> Self {
+        Self {
+            cache: Mutex::new(PushCache::new(validator_count)),
+            announcer_order,
+            ..Self::default()
+        }
     }
 }
 
@@ -146,7 +154,11 @@ impl Reader {
                     }
                 }
                 message = messages.recv() => match message {
-                    Some(Ok(ServerMessage::PushedPayloads(payloads))) => self.store_payloads(validator, payloads)?,
+                    Some(Ok(ServerMessage::PushedPayloads(payloads))) => {
+                        let size_bytes = payloads.iter().map(|(_, payload)| payload.len()).sum();
+                        self.store_payloads(validator, payloads, PayloadOrigin::Gateway)?;
+                        self.downloads.record_push(self.replicas.get_time_us(), size_bytes);
+                    }
                     Some(Ok(ServerMessage::Announcement { sequence, instructions })) => {
                         reads.push(self.read_announced(validator, sequence, instructions));
                     }
@@ -160,8 +172,9 @@ impl Reader {
         &self,
         validator: ValidatorIndex,
         payloads: Vec<(Instruction, Bytes)>,
+        origin: PayloadOrigin,
     ) -> Result<(), PushError> {
-        let (push, now_us) = (VerifiedPush::new(payloads)?, self.replicas.get_time_us());
+        let (push, now_us) = (VerifiedPush::new(payloads, origin)?, self.replicas.get_time_us());
         let result = self.prefetcher.cache.lock().insert_push(now_us, validator, push);
         self.prefetcher.arrival_signal.notify_waiters();
         result
@@ -189,7 +202,7 @@ impl Reader {
                 sleep(POLL_INTERVAL).await;
             }
             let now_us = self.replicas.get_time_us();
-            let due_at_us = now_us + self.replicas.ranking.lock().get_hedge_delay_us();
+            let due_at_us = now_us + self.get_announced_timeout_us();
             cache.lock().mark_requested(now_us, due_at_us, validator, announced)
         };
         let mut announced = Vec::from_iter((0..).zip(instructions));
@@ -209,6 +222,12 @@ impl Reader {
         tokio::try_join!(self.request_announced(validator, sequence, missing), hedge).map(drop)
     }
 
+    /// Returns the time after which a request for announced payloads is overdue.
+    pub(super) fn get_announced_timeout_us(&self) -> u64 {
+        let timing = ReadTiming::new(self.endpoint.network.genesis.timing);
+        self.replicas.ranking.lock().get_hedge_delay_us() - timing.announced_discount_us
+    }
+
     async fn request_announced(
         &self,
         validator: ValidatorIndex,
@@ -222,9 +241,16 @@ impl Reader {
         let (indexes, requested): (_, Vec<_>) = announced.into_iter().unzip();
         let request = ClientRequest::AnnouncedPayloads { sequence, indexes };
         let tracker = self.replicas.track_request(validator);
-        let Ok(ServerMessage::Payloads(results)) =
-            self.connections.send_request(validator, request).await
-        else {
+        let mut response = pin!(self.connections.send_request(validator, request));
+        let delay = Duration::from_micros(self.get_announced_timeout_us());
+        let timely_response = timeout(delay, &mut response).await.ok();
+        let is_timely = matches!(timely_response, Some(Ok(ServerMessage::Payloads(_))));
+        self.prefetcher.cache.lock().period.record_request(validator, is_timely);
+        let response = match timely_response {
+            Some(response) => response,
+            None => response.await,
+        };
+        let Ok(ServerMessage::Payloads(results)) = response else {
             tracker.record_verdict(Verdict::Failed);
             return Ok(());
         };
@@ -242,47 +268,63 @@ impl Reader {
             if payloads.len() == payload_count { Verdict::Complete } else { Verdict::Partial };
         // The slower announcer must not lose credit for its copies.
         self.prefetcher.cache.lock().retain_awaited(&mut payloads);
-        let result = self.store_payloads(validator, payloads);
+        let result = self.store_payloads(validator, payloads, PayloadOrigin::Announcer);
         tracker.record_verdict(if result.is_ok() { verdict } else { Verdict::Failed });
         result
     }
 
-    /// Selects the announcers. One that leaves a renewal unanswered ranks last, and one that omits
-    /// payloads ranks lower. An answer earns it nothing.
+    /// Selects the announcers for each period, and renews their leases.
     async fn renew_leases(self: Arc<Self>) {
         let renew_lease = async |validator| {
-            let tracker = self.replicas.track_request(validator);
             let request = ClientRequest::SubscribeAnnouncements;
             let response = self.connections.send_request(validator, request).await;
-            if !matches!(response, Ok(ServerMessage::Announcement { .. })) {
-                tracker.record_verdict(Verdict::Failed);
-            }
+            matches!(response, Ok(ServerMessage::Announcement { .. })).then_some(validator)
         };
         // The first leases need their subscriptions.
         sleep(4 * SUBSCRIPTION_INTERVAL).await;
         let mut timer = interval(Duration::from_micros(ANNOUNCEMENT_LEASE_US / 2));
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut renewals = FuturesUnordered::new();
+        // The readers of a large bank's partitions each have their own announcers.
+        let mut order = self.prefetcher.announcer_order.clone();
+        let partition = self.prefetcher.partitions.borrow().first().copied();
+        let offset = ANNOUNCER_COUNT * partition.map_or(0, Partition::get_first_bucket) as usize;
+        let offset = offset.checked_rem(order.len()).unwrap_or(0);
+        order.rotate_left(offset);
+        let mut ranking = AnnouncerRanking::new(order);
+        let (mut renewals, mut unresponsive) = (FuturesUnordered::new(), MemberSet::default());
         let mut last_miss = (Instant::now(), self.get_pushed_payload_count());
         loop {
             tokio::select! {
-                Some(()) = renewals.next() => continue,
+                Some(confirmed) = renewals.next() => {
+                    Option::into_iter(confirmed).for_each(|x| unresponsive.remove(x));
+                    continue;
+                }
                 _ = timer.tick() => {}
             }
-            let misses = std::mem::take(&mut self.prefetcher.cache.lock().misses);
-            if misses.count > 0 {
-                last_miss = (Instant::now(), self.get_pushed_payload_count());
+            let now_us = self.replicas.get_time_us();
+            // Announcements and their reads would take the link from the older payloads.
+            let is_backlogged = self.downloads.is_backlogged(now_us);
+            let mut cache = self.prefetcher.cache.lock();
+            let record = std::mem::take(&mut cache.period);
+            let PeriodRecord { claimed_count, miss_count, .. } = record;
+            let announcer_count = cache.announcers.len();
+            tracing::debug!(
+                claimed_count,
+                miss_count,
+                announcer_count,
+                "a period of pushes has ended"
+            );
+            if record.needs_announcements() {
+                last_miss = (Instant::now(), cache.claimed_count);
             }
-            for announcer in misses.iter_failed_announcers() {
-                self.replicas.track_request(announcer).record_verdict(Verdict::Failed);
-            }
-            let is_needed = last_miss.0.elapsed() < Duration::from_micros(FAULT_MEMORY_US)
-                && self.get_pushed_payload_count() - last_miss.1 < MAX_HIT_COUNT;
-            let mut announcers = self.replicas.rank_peers();
-            announcers.retain(|&validator| validator != self.endpoint.validator_order[0]);
-            announcers.truncate(if is_needed { ANNOUNCER_COUNT } else { 0 });
-            renewals.extend(announcers.iter().map(|&validator| renew_lease(validator)));
-            self.prefetcher.cache.lock().announcers = announcers.into_iter().collect();
+            ranking.end_period(now_us, cache.announcers, unresponsive, &record);
+            let is_needed = !is_backlogged
+                && last_miss.0.elapsed() < Duration::from_micros(FAULT_MEMORY_US)
+                && cache.claimed_count - last_miss.1 < MAX_HIT_COUNT;
+            cache.announcers =
+                if is_needed { ranking.select_announcers(now_us) } else { MemberSet::default() };
+            unresponsive = cache.announcers;
+            renewals.extend(cache.announcers.iter().map(&renew_lease));
         }
     }
 }

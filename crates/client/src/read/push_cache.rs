@@ -5,11 +5,13 @@
 //! therefore grows with its useful load, and the others get only a slow refill. An announcer pays
 //! when a payload is requested, so no response is dropped for lack of credit.
 
-use std::collections::{BTreeMap, HashMap, hash_map::Entry};
+use std::collections::{HashMap, hash_map::Entry};
 
 use bytes::Bytes;
 use pelham_flow::config::MAX_COPY_BYTES;
-use pelham_types::{Instruction, MemberSet, ValidatorIndex};
+use pelham_types::{Digest, Instruction, MemberSet, TransferId, ValidatorIndex};
+
+use super::announcers::PeriodRecord;
 
 /// A second of 400,000 payloads of 2 KiB. A validator's initial credit is an equal share of it.
 const MAX_CACHE_BYTES: i64 = 1 << 30;
@@ -37,7 +39,23 @@ pub(super) enum PushError {
 pub(super) type AnnouncedPayload = (u16, Instruction);
 
 /// Payloads that match their instructions.
-pub(super) struct VerifiedPush(Vec<(Instruction, Bytes)>);
+pub(super) struct VerifiedPush(Vec<(Instruction, Bytes)>, PayloadOrigin);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PayloadOrigin {
+    /// It was pushed without a request.
+    Gateway,
+    Announcer,
+}
+
+/// The fields of an instruction that determine its stored payload, and its id. Hashing and comparing
+/// all fields would be one of a large creditor's main costs.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct PayloadKey {
+    id: TransferId,
+    payload_hash: Digest,
+    payload_length: u32,
+}
 
 /// A payload that has been requested, has arrived or has been claimed.
 #[derive(Default)]
@@ -48,7 +66,7 @@ struct Slot {
     payer: Option<ValidatorIndex>,
     /// The time at which the request for the payload is overdue, or `None` once it has arrived.
     due_at_us: Option<u64>,
-    /// The announcers that have not announced it, or `None` if a push came first.
+    /// The announcers that have not announced it, or `None` if its gateway has pushed it.
     silent_announcers: Option<MemberSet>,
     expires_at_us: u64,
 }
@@ -56,7 +74,7 @@ struct Slot {
 #[derive(Default)]
 pub(super) struct PushCache {
     initial_credit_bytes: i64,
-    slots: HashMap<Instruction, Slot>,
+    slots: HashMap<PayloadKey, Slot>,
     /// By validator index.
     credits: Vec<i64>,
     size_bytes: i64,
@@ -64,34 +82,23 @@ pub(super) struct PushCache {
     pub claimed_count: u64,
     /// Empty while no announcements are needed.
     pub announcers: MemberSet,
-    pub misses: PushMisses,
+    pub period: PeriodRecord,
 }
 
-/// Counts the certified payloads that were not pushed.
-#[derive(Default)]
-pub(super) struct PushMisses {
-    pub count: u64,
-    /// For each announcer, the number of them that it did not announce.
-    omission_counts: BTreeMap<ValidatorIndex, u64>,
-}
-
-impl PushMisses {
-    pub fn record_miss(&mut self, silent_announcers: MemberSet) {
-        self.count += 1;
-        silent_announcers.iter().for_each(|x| *self.omission_counts.entry(x).or_default() += 1);
-    }
-
-    /// Iterates over the announcers that have omitted most of the payloads.
-    pub fn iter_failed_announcers(&self) -> impl Iterator<Item = ValidatorIndex> {
-        self.omission_counts.iter().filter(|x| 2 * x.1 > self.count).map(|x| *x.0)
+impl From<&Instruction> for PayloadKey {
+    fn from(&Instruction { id, payload_hash, payload_length, .. }: &Instruction) -> Self {
+        Self { id, payload_hash, payload_length }
     }
 }
 
 impl VerifiedPush {
-    pub fn new(payloads: Vec<(Instruction, Bytes)>) -> Result<Self, PushError> {
+    pub fn new(
+        payloads: Vec<(Instruction, Bytes)>,
+        origin: PayloadOrigin,
+    ) -> Result<Self, PushError> {
         let pairs = Vec::from_iter(payloads.iter().map(|(instruction, x)| (instruction, &x[..])));
         let is_valid = !Instruction::check_payloads(&pairs).contains(&false);
-        is_valid.then_some(Self(payloads)).ok_or(PushError::Mismatch)
+        is_valid.then_some(Self(payloads, origin)).ok_or(PushError::Mismatch)
     }
 }
 
@@ -112,7 +119,8 @@ impl PushCache {
         self.sweep_cache(now_us);
         let credit = &mut self.credits[usize::from(validator)];
         for (instruction, payload) in push.0 {
-            let (cost_bytes, slot) = (get_cost_bytes(&instruction), self.slots.entry(instruction));
+            let (cost_bytes, slot) =
+                (get_cost_bytes(&instruction), self.slots.entry((&instruction).into()));
             let is_paid = matches!(&slot, Entry::Occupied(slot) if slot.get().due_at_us.is_some());
             if !is_paid {
                 if *credit < cost_bytes {
@@ -124,6 +132,9 @@ impl PushCache {
                 let slot = slot.or_default();
                 (slot.due_at_us, slot.expires_at_us) = (None, now_us + PAYLOAD_LIFETIME_US);
                 slot.payer.get_or_insert(validator);
+                // A push that an announcement has overtaken is no miss, or a saturated link would
+                // keep the announcements on, and their copies would keep it saturated.
+                slot.silent_announcers.take_if(|_| push.1 == PayloadOrigin::Gateway);
                 if slot.payload.replace(payload).is_none() {
                     self.size_bytes += cost_bytes;
                 }
@@ -151,7 +162,7 @@ impl PushCache {
         let credit = &mut self.credits[usize::from(validator)];
         let (mut requested, mut pending_bytes) = (Vec::new(), 0);
         for item @ (_, instruction) in std::mem::take(announced) {
-            let slot = match self.slots.entry(instruction) {
+            let slot = match self.slots.entry((&instruction).into()) {
                 Entry::Occupied(slot) => slot.into_mut(),
                 Entry::Vacant(_) if *credit < get_cost_bytes(&instruction) => continue,
                 Entry::Vacant(slot) => {
@@ -186,21 +197,23 @@ impl PushCache {
 
     /// Removes the requested `payloads` that have arrived from another validator.
     pub fn retain_awaited(&self, payloads: &mut Vec<(Instruction, Bytes)>) {
-        payloads.retain(|(x, _)| self.slots.get(x).is_some_and(|slot| slot.due_at_us.is_some()));
+        payloads.retain(|(x, _)| {
+            self.slots.get(&x.into()).is_some_and(|slot| slot.due_at_us.is_some())
+        });
     }
 
     /// Returns until when the payload of `instruction` is worth waiting for, or `None` if it has
     /// been neither pushed nor announced.
     pub fn get_due_time_us(&self, instruction: &Instruction) -> Option<u64> {
-        self.slots.get(instruction).map(|slot| slot.due_at_us.unwrap_or(0))
+        self.slots.get(&instruction.into()).map(|slot| slot.due_at_us.unwrap_or(0))
     }
 
     /// Removes and returns the payload of the certified `instruction`.
     pub fn claim_payload(&mut self, instruction: &Instruction) -> Option<Bytes> {
-        let slot = self.slots.get_mut(instruction)?;
+        let slot = self.slots.get_mut(&instruction.into())?;
         let (payload, validator) = (slot.payload.take()?, slot.payer.take()?);
         if let Some(silent_announcers) = slot.silent_announcers.take() {
-            self.misses.record_miss(silent_announcers);
+            self.period.record_miss(silent_announcers);
         }
         slot.expires_at_us = self.swept_at_us + CLAIM_LIFETIME_US;
         let (credit, max_bytes) = (
@@ -210,13 +223,14 @@ impl PushCache {
         *credit = max_bytes.min(*credit + 2 * get_cost_bytes(instruction));
         self.size_bytes -= get_cost_bytes(instruction);
         self.claimed_count += 1;
+        self.period.claimed_count += 1;
         Some(payload)
     }
 
     /// Refunds a pending request for the payload of the certified `instruction`, which another read
     /// has obtained. [`Self::retain_awaited`] then drops the response.
     pub fn cancel_request(&mut self, instruction: &Instruction) {
-        if let Some(slot) = self.slots.get_mut(instruction)
+        if let Some(slot) = self.slots.get_mut(&instruction.into())
             && slot.due_at_us.take().is_some()
             && let Some(validator) = slot.payer.take()
         {
@@ -235,8 +249,8 @@ impl PushCache {
             return;
         }
         self.swept_at_us = now_us;
-        for (instruction, slot) in self.slots.extract_if(|_, slot| slot.expires_at_us <= now_us) {
-            self.size_bytes -= slot.payload.map_or(0, |_| get_cost_bytes(&instruction));
+        for (key, slot) in self.slots.extract_if(|_, slot| slot.expires_at_us <= now_us) {
+            self.size_bytes -= slot.payload.map_or(0, |_| get_cost_bytes(key));
         }
         let refill_bytes = sweep_count * (self.initial_credit_bytes / REFILL_SWEEP_COUNT);
         for credit in &mut self.credits {
@@ -246,13 +260,13 @@ impl PushCache {
     }
 }
 
-fn get_cost_bytes(instruction: &Instruction) -> i64 {
-    i64::from(instruction.payload_length) + ENTRY_OVERHEAD_BYTES
+fn get_cost_bytes(key: impl Into<PayloadKey>) -> i64 {
+    i64::from(key.into().payload_length) + ENTRY_OVERHEAD_BYTES
 }
 
 #[cfg(test)]
 mod tests {
-    use pelham_types::{AccountId, CurrencyCode, TransferId};
+    use pelham_types::{AccountId, CurrencyCode};
 
     use super::*;
 
@@ -272,7 +286,11 @@ mod tests {
     }
 
     fn build_push(id: u32) -> VerifiedPush {
-        VerifiedPush(vec![(build_instruction(id), PAYLOAD.into())])
+        VerifiedPush(vec![(build_instruction(id), PAYLOAD.into())], PayloadOrigin::Gateway)
+    }
+
+    fn build_response(id: u32) -> VerifiedPush {
+        VerifiedPush(build_push(id).0, PayloadOrigin::Announcer)
     }
 
     /// Returns the indexes that are requested. They are overdue after 200 µs.
@@ -301,7 +319,8 @@ mod tests {
     #[test]
     fn payload_that_does_not_match_its_instruction_is_refused() {
         let verify = |payload: &'static [u8]| {
-            VerifiedPush::new(vec![(build_instruction(0), payload.into())]).err()
+            VerifiedPush::new(vec![(build_instruction(0), payload.into())], PayloadOrigin::Gateway)
+                .err()
         };
         assert_eq!([verify(PAYLOAD), verify(&[8; 32 << 10])], [None, Some(PushError::Mismatch)]);
     }
@@ -334,7 +353,7 @@ mod tests {
             (PushCache::new(VALIDATOR_COUNT), Vec::from_iter((0..300).map(build_instruction)));
         for validator in [1, 2, 3].map(ValidatorIndex) {
             for index in announce_payloads(&mut cache, 0, validator, &instructions) {
-                cache.insert_push(0, validator, build_push(index.into())).unwrap();
+                cache.insert_push(0, validator, build_response(index.into())).unwrap();
             }
         }
         assert!(instructions.iter().all(|instruction| cache.claim_payload(instruction).is_some()));
@@ -353,10 +372,38 @@ mod tests {
         }
         cache.announcers.insert(ValidatorIndex(4));
         for id in 5..9 {
-            cache.insert_push(0, ValidatorIndex(1), build_push(id)).unwrap();
+            cache.insert_push(0, ValidatorIndex(1), build_response(id)).unwrap();
         }
         assert!(instructions.iter().all(|instruction| cache.claim_payload(instruction).is_some()));
-        assert_eq!(Vec::from_iter(cache.misses.iter_failed_announcers()), [ValidatorIndex(3)]);
+        let failed = cache.announcers.iter().filter(|&x| cache.period.has_failed(x));
+        assert_eq!(Vec::from_iter(failed), [ValidatorIndex(3)]);
+    }
+
+    #[test]
+    fn push_between_the_announcement_and_the_certificate_is_no_miss() {
+        let (mut cache, instructions) =
+            (PushCache::new(VALIDATOR_COUNT), [0, 1, 2].map(build_instruction));
+        announce_payloads(&mut cache, 0, ValidatorIndex(1), &instructions);
+        for (index, push) in
+            [(0, build_push(0)), (1, build_response(1)), (0, build_push(1)), (1, build_response(2))]
+        {
+            cache.insert_push(0, ValidatorIndex(index), push).unwrap();
+        }
+        let miss_counts = instructions.map(|instruction| {
+            cache.claim_payload(&instruction).unwrap();
+            cache.period.miss_count
+        });
+        assert_eq!(miss_counts, [0, 0, 1]);
+    }
+
+    #[test]
+    fn payload_is_not_claimed_for_an_instruction_with_another_hash_or_length() {
+        let (mut cache, instruction) = (PushCache::new(VALIDATOR_COUNT), build_instruction(0));
+        cache.insert_push(0, ValidatorIndex(0), build_push(0)).unwrap();
+        let other_hash = Instruction { payload_hash: Digest::ZERO, ..instruction };
+        let other_length = Instruction { payload_length: 1, ..instruction };
+        let payloads = [other_hash, other_length, instruction].map(|x| cache.claim_payload(&x));
+        assert_eq!(payloads, [None, None, Some(PAYLOAD.into())]);
     }
 
     #[test]

@@ -169,17 +169,20 @@ impl Reader {
         validator: Option<ValidatorIndex>,
         deadline: Instant,
     ) -> Result<CertifiedConfiguration, ReadError> {
+        let base = &self.endpoint.get_configuration();
         let verify = |response| async move {
             match response {
                 ServerMessage::Configuration(x) if x.proof.header.height >= min_height => {
-                    self.endpoint.adopt_configuration(&x).await?;
+                    let certified = self.endpoint.adopt_delta(base, &x).await?;
                     self.record_height(x.proof.header.height);
-                    Ok(*x)
+                    Ok(certified)
                 }
                 _ => Err(InvalidResponse::Mismatch),
             }
         };
-        let fetch = self.start_fetch(ClientRequest::Configuration { min_height }, validator);
+        let known_parts = base.get_part_hashes().into();
+        let fetch =
+            self.start_fetch(ClientRequest::Configuration { min_height, known_parts }, validator);
         fetch.with_deadline(deadline).next_answer(1, verify).await
     }
 

@@ -10,11 +10,12 @@ use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use super::{
     ReadOptions, Reader, TransferContent,
+    account_page::AccountPageQuery,
     download::STREAM_QUEUE,
     follower::{PageResult, follow_ledger},
     prefetch::Subscription,
 };
-use crate::{CertifiedEntry, ReadError};
+use crate::{CertifiedEntry, ReadError, endpoint::get_unix_time_ms};
 
 /// The most payload bytes that one call of `next_page` returns.
 const MAX_DELIVERY_BYTES: usize = 4 << 20;
@@ -77,6 +78,7 @@ pub struct TransferStream {
     has_caught_up: bool,
     accepts_pushes: bool,
     include_records: bool,
+    include_all_members: bool,
     partition: Partition,
     subscription: Option<Subscription>,
 }
@@ -106,6 +108,7 @@ impl TransferStream {
             filter: Box::new(|_| true),
             accepts_pushes: options.include_payloads,
             include_records: false,
+            include_all_members: false,
             partition: Partition::ALL,
             subscription: None,
         }
@@ -116,7 +119,7 @@ impl TransferStream {
         self.filter = Box::new(filter);
     }
 
-    /// Makes a new stream return only the transfers of `partition`, and download only their payloads.
+    /// Makes a new stream return only the transfers of `partition`, and download only those.
     /// Each partition needs a cursor of its own.
     pub fn with_partition(self, partition: Partition) -> Self {
         Self { partition, ..self }
@@ -125,6 +128,12 @@ impl TransferStream {
     /// Makes the outgoing entries of a new stream include the member's keys, slots and markers.
     pub fn with_records(self) -> Self {
         Self { include_records: true, ..self }
+    }
+
+    /// Makes a new stream return the transfers of all members. It reads whole blocks, which at a high
+    /// load only an observer serves fast enough. Only the supervisor can include their payloads.
+    pub fn with_all_members(self) -> Self {
+        Self { include_all_members: true, accepts_pushes: false, ..self }
     }
 
     /// Has no payloads pushed, for a caller whose filter rejects the incoming transfers.
@@ -155,10 +164,16 @@ impl TransferStream {
         }
         loop {
             while include_payloads && self.start_delivery() {}
-            let include_records = self.include_records;
-            let Self { reader, options, follower, deliveries, entries, next, .. } = self;
-            let (_, pages) = follower
-                .get_or_insert_with(|| start_follower(reader, *options, include_records, *next));
+            let query = AccountPageQuery {
+                from: self.next,
+                min_height: read.min_height,
+                partition: self.partition,
+                include_outgoing: self.options.include_outgoing,
+                include_records: self.include_records,
+                include_all_members: self.include_all_members,
+            };
+            let Self { reader, options, follower, deliveries, entries, .. } = self;
+            let (_, pages) = follower.get_or_insert_with(|| start_follower(reader, query, read));
             let result = tokio::select! {
                 biased;
                 payloads = wait_for_payloads(deliveries.front_mut(), reader, options.read) => {
@@ -172,7 +187,9 @@ impl TransferStream {
                 // The follower is already trying again.
                 Err(_) => continue,
             };
-            tracing::debug!(height = page.proof.header.height, page.is_full, "read a page");
+            let header = &page.proof.header;
+            let age_ms = get_unix_time_ms().saturating_sub(header.time_ms);
+            tracing::debug!(header.height, age_ms, page.entry_count, page.is_full, "read a page");
             self.has_caught_up |= !page.is_full;
             self.next = page.next;
             let is_selected = |entry: &Entry| {
@@ -241,12 +258,11 @@ impl Delivery {
 
 fn start_follower(
     reader: &Arc<Reader>,
-    options: StreamOptions,
-    include_records: bool,
-    from: Cursor,
+    query: AccountPageQuery,
+    read: ReadOptions,
 ) -> (JoinSet<()>, mpsc::Receiver<PageResult>) {
     let (mut task, (sender, pages)) = (JoinSet::new(), mpsc::channel(1));
-    task.spawn(follow_ledger(Arc::clone(reader), options, include_records, from, sender));
+    task.spawn(follow_ledger(Arc::clone(reader), query, read.validator, sender));
     (task, pages)
 }
 

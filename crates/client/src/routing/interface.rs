@@ -24,6 +24,8 @@ pub enum GatewayEvent {
     Heartbeat { certified_height: Height, is_ready: bool },
     /// The gateway's validator has this tick now.
     Tick { tick_ms: u64 },
+    /// The member may have `transfer_count` of the transfers that the network can certify in time.
+    Window { transfer_count: u32 },
     /// The gateway has acknowledged its oldest unacknowledged `Submit` or `Probe`.
     Received,
     /// The connection's `Submit` or `Probe` with this index, from 0, was not sent because its bundle was finished.
@@ -92,6 +94,7 @@ impl GatewayEvent {
                 Self::Heartbeat { certified_height, is_ready }
             }
             ServerMessage::Tick { tick_ms } => Self::Tick { tick_ms },
+            ServerMessage::Window { transfer_count } => Self::Window { transfer_count },
             ServerMessage::Received => Self::Received,
             ServerMessage::BundleRequest => Self::BundleRequest(bundle),
             ServerMessage::Refused(Refusal::Overloaded { retry_after_ms }) => {

@@ -57,11 +57,11 @@ enum Connection {
 }
 
 #[derive(Clone, Copy)]
-struct Upload {
+pub(super) struct Upload {
     sent_at_ms: u64,
     /// `None` for a probe.
-    bundle: Option<BundleId>,
-    weight: u32,
+    pub bundle: Option<BundleId>,
+    pub weight: u32,
 }
 
 #[derive(Clone)]
@@ -173,28 +173,36 @@ impl GatewayPool {
         }
     }
 
-    /// Returns the acknowledged bundle, and what its upload shows about the client's link.
+    /// Returns the acknowledged upload, and what it shows about the client's uplink.
     pub fn handle_ack(
         &mut self,
         now_ms: u64,
         index: ValidatorIndex,
-    ) -> (Option<BundleId>, Option<UploadSample>) {
+    ) -> Option<(Upload, Option<UploadSample>)> {
         let gateway = self.get_gateway_mut(index);
-        let Some((_, Upload { sent_at_ms, bundle, weight })) = gateway.uploads.pop_first() else {
-            return (None, None);
-        };
+        let (_, upload @ Upload { sent_at_ms, bundle, weight }) = gateway.uploads.pop_first()?;
         gateway.max_upload_count = gateway.max_upload_count.saturating_add(1);
         let delay_ms = now_ms - sent_at_ms;
         if bundle.is_some() {
             approach_median(&mut self.median_ack_delay_ms, delay_ms);
         }
         let prompt_ms = 2 * get_reordering_ms(self.timing) + self.min_connect_ms.unwrap_or(0) / 3;
-        let sample = (weight >= PROBE_WEIGHT).then(|| {
+        let sample = (weight >= PROBE_WEIGHT && !self.is_own(index)).then(|| {
             let excess_ms_per_weight =
                 delay_ms.saturating_sub(prompt_ms) as f64 / f64::from(weight);
             UploadSample { sent_at_ms, excess_ms_per_weight }
         });
-        (bundle, sample)
+        Some((upload, sample))
+    }
+
+    /// Returns whether `index` may be the member's own validator, which is not behind its uplink.
+    fn is_own(&self, index: ValidatorIndex) -> bool {
+        index == self.config.gateway_order[0]
+    }
+
+    /// Returns the time that a full upload window should take: a few of the client's round trips.
+    pub fn get_upload_horizon_ms(&self) -> u64 {
+        5 * get_reordering_ms(self.timing) + self.min_connect_ms.unwrap_or(0)
     }
 
     pub fn cancel_upload(&mut self, index: ValidatorIndex, submit_index: u64) {
@@ -302,7 +310,7 @@ impl GatewayPool {
                     && height >= self.verified_height.saturating_sub(lag_blocks))
         });
         // All clients of a heavy member have the same first gateway, so they avoid it.
-        let is_shared = |index| self.spread > 1 && index == gateway_order[0];
+        let is_shared = |index| self.spread > 1 && self.is_own(index);
         let get_rate = |index| self.get_gateway(index).failure_rate.max(TOLERATED_FAILURE_RATE);
         responsive.sort_by_key(|&index| {
             let is_late = overtaken.contains(index) || self.is_ack_overdue(index, self.now_ms);
@@ -402,8 +410,8 @@ impl GatewayPool {
 
     /// Returns the responsive gateway without an unfinished upload that has had none for the longest time.
     pub fn select_probe_target(&self) -> Option<ValidatorIndex> {
-        let idle =
-            self.responsive.iter().filter(|&&index| self.get_gateway(index).uploads.is_empty());
+        let is_idle = |index| self.get_gateway(index).uploads.is_empty() && !self.is_own(index);
+        let idle = self.responsive.iter().filter(|&&index| is_idle(index));
         idle.copied().min_by_key(|&index| self.get_gateway(index).submit_sequence)
     }
 

@@ -14,7 +14,7 @@ pub(super) struct Route {
     pub outcome_height: Option<Height>,
     /// The gateways that were sent the bundle, and have neither refused it nor closed.
     pub primaries: MemberSet,
-    /// Its latest upload, if that is large and unacknowledged.
+    /// Its latest upload, if that is large and unacknowledged, and its gateway is still a primary.
     pub upload: Option<PendingUpload>,
     /// Whether the bundle has ever had a primary.
     pub is_submitted: bool,
@@ -48,5 +48,6 @@ impl Route {
     pub fn remove_gateway(&mut self, gateway: ValidatorIndex) {
         let Self { primaries, standbys, requesters, .. } = self;
         [primaries, standbys, requesters].into_iter().for_each(|set| set.remove(gateway));
+        self.upload.take_if(|upload| upload.gateway == gateway);
     }
 }

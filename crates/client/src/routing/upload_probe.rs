@@ -4,6 +4,8 @@
 //! original. So such a bundle is copied once a later upload has shown that the link could have
 //! carried it. A client that has no other upload sends a small *probe*.
 
+use pelham_types::ValidatorIndex;
+
 /// The padding of a probe.
 pub const PROBE_BYTES: usize = 8 << 10;
 /// The weight of as many bytes of transfers. A smaller upload says nothing about the bandwidth.
@@ -22,6 +24,7 @@ pub(super) struct UploadSample {
 /// A bundle's latest upload, while no gateway has acknowledged it.
 #[derive(Clone, Copy)]
 pub(super) struct PendingUpload {
+    pub gateway: ValidatorIndex,
     started_at_ms: u64,
     weight: u32,
     /// When the link should have carried it twice, by the fastest later upload.
@@ -42,9 +45,10 @@ pub(super) fn get_upload_weight(weight: u32) -> u32 {
 
 impl PendingUpload {
     /// Returns `None` for a bundle whose copy costs little more than a probe.
-    pub fn new(now_ms: u64, bundle_weight: u32) -> Option<Self> {
+    pub fn new(now_ms: u64, gateway: ValidatorIndex, bundle_weight: u32) -> Option<Self> {
         let weight = get_upload_weight(bundle_weight);
         (weight > 2 * PROBE_WEIGHT).then_some(Self {
+            gateway,
             started_at_ms: now_ms,
             weight,
             due_at_ms: u64::MAX,

@@ -63,8 +63,7 @@ impl Comparator {
         for (mut comparison, step) in comparisons.drain(..).zip(steps) {
             match step {
                 Step::Finish(TransferResult::Certified(entry))
-                    if Comparison::lacks_opening(&comparison.transfer, &entry)
-                        && !entry.is_content_unverified() =>
+                    if Comparison::lacks_opening(&comparison.transfer, &entry) =>
                 {
                     // The result stands if the read of the opening fails.
                     comparison.caller.fallback =
@@ -107,7 +106,7 @@ impl Comparator {
                 items.iter().map(|x| x.transfer.handle_entry(x.entry.clone(), &keys)),
             ))
         };
-        let lacks_key = |step: &Step| matches!(step, Step::Finish(TransferResult::Certified(x)) if x.is_content_unverified());
+        let lacks_key = |step: &Step| matches!(step, Step::Finish(TransferResult::Unverified(_)));
         if let Some(steps) = list_steps().filter(|steps| !steps.iter().any(lacks_key)) {
             return Ok(steps);
         }

@@ -127,7 +127,7 @@ impl Driver {
         self.started_at.elapsed().as_millis() as u64
     }
 
-    /// Writes one line of the bundle log, which `docs/hedging.md` describes.
+    /// Writes one line of the bundle log, which `docs/internals/hedging.md` describes.
     fn log_event(&self, bundle: BundleId, gateway: ValidatorIndex, event: impl Debug) {
         let member = self.endpoint.member;
         tracing::debug!(target: "pelham_client::bundle", %member, bundle, gateway = gateway.0, ?event);
@@ -171,10 +171,14 @@ impl Driver {
         match (message, self.bundles.get_mut(&id)) {
             // Most `Outcomes` repeat those of another gateway, and need no hashing.
             (ServerMessage::Outcomes(entries), Some(_)) => {
-                if let Err(error) = self.deliver_results(id, gateway, *entries) {
-                    tracing::warn!(gateway = gateway.0, %error, "a gateway violated the protocol");
-                    return self.close_link(gateway, GatewayEvent::Misbehaved);
-                }
+                return self.handle_outcomes(id, gateway, *entries);
+            }
+            // A bundle keeps its id when it is signed again.
+            (ServerMessage::BundleOutcomes(outcomes), Some(bundle))
+                if outcomes.bundle_digest == bundle.digest =>
+            {
+                let entries = outcomes.restore_entries(self.endpoint.member, &bundle.instructions);
+                return self.handle_outcomes(id, gateway, entries);
             }
             (ServerMessage::Header(proof), _) => {
                 self.router.handle_verified_height(proof.header.height);
@@ -270,6 +274,18 @@ impl Driver {
         });
     }
 
+    /// Returns whether the router should be polled, because the gateway's proof is invalid.
+    fn handle_outcomes(
+        &mut self,
+        id: BundleId,
+        gateway: ValidatorIndex,
+        entries: BlockEntries,
+    ) -> bool {
+        let Err(error) = self.deliver_results(id, gateway, entries) else { return false };
+        tracing::warn!(gateway = gateway.0, %error, "a gateway violated the protocol");
+        self.close_link(gateway, GatewayEvent::Misbehaved)
+    }
+
     /// Checks `ranges` against `proof`, which the link has verified, and answers their callers.
     fn deliver_results(
         &mut self,
@@ -283,16 +299,14 @@ impl Driver {
         let (member, mut comparisons) = (self.endpoint.member, Vec::new());
         self.shared.result_height.fetch_max(proof.header.height, Ordering::Release);
         self.router.handle_outcomes(id, proof.header.height);
-        let (unanswered_count, mut entry_count) = (bundle.unanswered_count, 0);
+        let unanswered_count = bundle.unanswered_count;
         for range in ranges {
             for entry in range.select_entries(|entry| entry.debtor == member) {
                 bundle.answer_transfers(&entry, &mut comparisons);
-                entry_count += 1;
             }
         }
         if bundle.unanswered_count < unanswered_count {
             let now_ms = self.started_at.elapsed().as_millis() as u64;
-            self.router.handle_entries(&proof.header, entry_count);
             self.router.handle_results(now_ms, id, unanswered_count - bundle.unanswered_count);
         }
         if !comparisons.is_empty() {
@@ -327,6 +341,9 @@ impl Driver {
     }
 
     fn apply_actions(&mut self) {
+        let configuration = self.endpoint.get_configuration();
+        let account = configuration.get_account(self.endpoint.member);
+        self.router.set_rate_limit(account.and_then(|account| account.max_transfers_per_second));
         for action in self.router.poll_actions(self.get_time_ms()) {
             match action {
                 Action::Connect(gateway) => {

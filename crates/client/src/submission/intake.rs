@@ -1,6 +1,7 @@
 //! Holds the number of unanswered transfers within the router's window, and that of unsigned ones within its queue.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -8,7 +9,8 @@ use std::{
     time::Duration,
 };
 
-use tokio::sync::{Mutex, Notify};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 /// Callers that wait leave this fraction of the window to those that cannot, so that a large file
 /// does not get single payments refused.
@@ -32,9 +34,9 @@ pub(super) struct Intake {
     /// Those of the pending transfers that are in no bundle yet.
     unsigned_count: AtomicU64,
     waiting_count: AtomicU64,
-    /// Held by the first waiting caller, and orders the others.
-    queue: Mutex<()>,
-    room_signal: Notify,
+    /// The callers without a slot, oldest first. Whoever makes room serves them all, so that none
+    /// waits for another's task to run.
+    waiters: Mutex<VecDeque<oneshot::Sender<WindowSlot>>>,
 }
 
 /// One transfer's part of the window, until it is dropped.
@@ -47,11 +49,11 @@ pub(super) struct WindowSlot {
 struct WaitGuard<'a>(&'a AtomicU64);
 
 impl Intake {
-    pub fn set_limits(&self, window_size: u64, queue_size: u64, retry_after_ms: u64) {
+    pub fn set_limits(self: &Arc<Self>, window_size: u64, queue_size: u64, retry_after_ms: u64) {
         self.retry_after_ms.store(retry_after_ms, SeqCst);
         self.window_size.store(window_size, SeqCst);
         self.queue_size.store(queue_size, SeqCst);
-        self.wake_waiter();
+        self.serve_waiters();
     }
 
     /// Fails if the window is full, with the transfers that wait for it.
@@ -73,21 +75,27 @@ impl Intake {
 
     /// Waits for a slot, after the earlier callers. Cancel-safe.
     pub async fn reserve_slot(self: &Arc<Self>) -> WindowSlot {
-        let try_reserve_slot = || self.reserve_slot_below(|size| size - size / RESERVE_DIVISOR);
         if self.waiting_count.load(SeqCst) == 0
-            && let Some(slot) = try_reserve_slot()
+            && let Some(slot) = self.reserve_waiter_slot()
         {
             return slot;
         }
-        self.waiting_count.fetch_add(1, SeqCst);
-        let _guard = WaitGuard(&self.waiting_count);
-        let _turn = self.queue.lock().await;
-        loop {
-            match try_reserve_slot() {
-                Some(slot) => return slot,
-                None => self.room_signal.notified().await,
+        let waiting_count = self.waiting_count.fetch_add(1, SeqCst) as usize;
+        let (_guard, (sender, slot)) = (WaitGuard(&self.waiting_count), oneshot::channel());
+        {
+            let mut waiters = self.waiters.lock();
+            if waiters.len() > 2 * waiting_count {
+                waiters.retain(|waiter| !waiter.is_closed());
             }
+            waiters.push_back(sender);
         }
+        self.serve_waiters();
+        slot.await
+            .expect("the intake outlives this call, and keeps each sender until it has a slot")
+    }
+
+    fn reserve_waiter_slot(self: &Arc<Self>) -> Option<WindowSlot> {
+        self.reserve_slot_below(|size| size - size / RESERVE_DIVISOR)
     }
 
     fn reserve_slot_below(self: &Arc<Self>, get_limit: fn(u64) -> u64) -> Option<WindowSlot> {
@@ -102,10 +110,20 @@ impl Intake {
         Some(WindowSlot { intake: Arc::clone(self), is_signed: false })
     }
 
-    fn wake_waiter(&self) {
-        if self.waiting_count.load(SeqCst) > 0 {
-            self.room_signal.notify_one();
+    fn serve_waiters(self: &Arc<Self>) {
+        if self.waiting_count.load(SeqCst) == 0 {
+            return;
         }
+        let (mut waiters, mut grants) = (self.waiters.lock(), Vec::new());
+        while let Some(waiter) = waiters.front() {
+            let slot = if waiter.is_closed() { None } else { self.reserve_waiter_slot() };
+            let waiter = waiters.pop_front_if(|waiter| slot.is_some() || waiter.is_closed());
+            let Some(waiter) = waiter else { break };
+            grants.extend(slot.map(|slot| (waiter, slot)));
+        }
+        // The slot of a caller that has just been cancelled is dropped, which takes the lock again.
+        drop(waiters);
+        grants.into_iter().for_each(|(waiter, slot)| drop(waiter.send(slot)));
     }
 }
 
@@ -121,7 +139,7 @@ impl Drop for WindowSlot {
     fn drop(&mut self) {
         self.record_signature();
         self.intake.pending_count.fetch_sub(1, SeqCst);
-        self.intake.wake_waiter();
+        self.intake.serve_waiters();
     }
 }
 
@@ -154,6 +172,20 @@ mod tests {
         slots.push(first.await);
         intake.set_limits(32, 100, 300);
         second.await;
+    }
+
+    #[tokio::test]
+    async fn waiting_caller_needs_no_earlier_one_to_run_and_a_cancelled_one_returns_its_slot() {
+        let intake = Arc::new(Intake::default());
+        let [mut first, mut second, mut third] = [(); 3].map(|()| Box::pin(intake.reserve_slot()));
+        for caller in [&mut first, &mut second, &mut third] {
+            assert!(caller.now_or_never().is_none());
+        }
+        intake.set_limits(2, 100, 300);
+        let slot = second.now_or_never();
+        assert!(slot.is_some() && third.as_mut().now_or_never().is_none());
+        drop(first);
+        assert!(third.now_or_never().is_some());
     }
 
     #[test]

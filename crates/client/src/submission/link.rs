@@ -13,7 +13,7 @@ use pelham_tls::{
     stream::{MessageReader, MessageWriter},
 };
 use pelham_types::{
-    ProofError, ValidatorIndex,
+    ConfigurationParts, ProofError, ValidatorIndex,
     client_protocol::{ClientRequest, Refusal, ServerMessage},
     wire::{self, WireError},
 };
@@ -73,7 +73,7 @@ impl Link {
         serial: u64,
         events: mpsc::Sender<LinkEvent>,
     ) -> Self {
-        let configuration_height = endpoint.get_configuration().height;
+        let base = endpoint.get_configuration();
         let (messages, receiver) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
             // A driver that has ended aborts this task.
@@ -81,9 +81,13 @@ impl Link {
                 |content| events.send(LinkEvent { gateway, serial, content }).map(drop);
             let exchange_messages = async {
                 let (reader, mut writer) = endpoint.connect(gateway).await?;
-                let request = ClientRequest::SubscribeWithHeaders { configuration_height };
+                let request = ClientRequest::SubscribeWithHeaders {
+                    configuration_height: base.height,
+                    known_parts: base.get_part_hashes().into(),
+                };
                 writer.write_message(&wire::encode_message(&(0u64, request))).await?;
-                let mut messages = pin!(read_messages(&endpoint, reader));
+                let mut messages = pin!(read_messages(&endpoint, reader, base.get_parts().clone()));
+                drop(base);
                 let forward_messages = async {
                     while let Some(message) = messages.next().await {
                         send_event(Ok(message?)).await;
@@ -134,25 +138,40 @@ fn classify_end(gateway: ValidatorIndex, result: Result<(), LinkError>) -> Gatew
 }
 
 /// Verifies messages concurrently, so that their certificates share batches, and keeps their order.
+/// `parts` are those that the subscription has named.
 fn read_messages(
     endpoint: &Endpoint,
     reader: MessageReader,
+    mut parts: ConfigurationParts,
 ) -> impl Stream<Item = Result<(BundleId, ServerMessage), LinkError>> + Send {
     let messages = stream::unfold(reader, |mut reader| async move {
         Some((reader.read_message().await.transpose()?, reader))
     });
-    let verify_message = move |bytes: Result<Bytes, NetworkError>| async move {
+    let decode_message = move |bytes: Result<Bytes, NetworkError>| -> Result<_, LinkError> {
         let (bundle, message) = wire::decode_message(&bytes?)?;
+        if let ServerMessage::Configuration(delta) = &message {
+            parts = parts.apply_delta(delta).ok_or(ProofError::ConfigurationMismatch)?;
+        }
+        Ok((bundle, message, parts.clone()))
+    };
+    let verify_message = move |decoded: Result<_, LinkError>| async move {
+        let (bundle, message, parts) = decoded?;
         match message {
             ServerMessage::Outcomes(ref entries) => endpoint.verify_header(&entries.proof).await?,
-            ServerMessage::Configuration(ref x) => endpoint.adopt_configuration(x).await?,
+            ServerMessage::BundleOutcomes(ref x) => endpoint.verify_header(&x.proof).await?,
+            // Otherwise short deltas could make the client decode old configurations without end.
+            ServerMessage::Configuration(ref x)
+                if !endpoint.is_configuration_proved(x.proof.header.height) =>
+            {
+                endpoint.adopt_parts(&parts, x).await?;
+            }
             ServerMessage::Header(ref proof) => endpoint.verify_header(proof).await?,
             ServerMessage::Refused(x @ Refusal::Invalid(_)) => return Err(LinkError::Refused(x)),
             _ => {}
         }
         Ok((bundle, message))
     };
-    messages.map(verify_message).buffered(MAX_UNVERIFIED_MESSAGES)
+    messages.map(decode_message).map(verify_message).buffered(MAX_UNVERIFIED_MESSAGES)
 }
 
 async fn write_messages<F: Future<Output = ()>>(

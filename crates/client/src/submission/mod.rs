@@ -163,7 +163,7 @@ impl Submitter {
             )),
         });
         let window = AdmissionWindow::new(endpoint.network.genesis.timing);
-        shared.intake.set_limits(window.get_size(), window.get_queue_size(), 0);
+        shared.intake.set_limits(window.get_size(0), window.get_queue_size(), 0);
         let (transfers, transfer_receiver) = mpsc::unbounded_channel();
         let (bundles, bundle_receiver) = mpsc::channel(BUNDLE_QUEUE_LENGTH);
         let comparator = Arc::new(Comparator::new(Arc::clone(endpoint), Arc::clone(reader)));

@@ -5,7 +5,7 @@ use std::{sync::Arc, thread, time::Duration};
 use bytes::Bytes;
 use pelham_crypto::{envelope::PayloadDigests, hash_bytes};
 use pelham_types::{
-    Bundle, Instruction, Recipients, TransferId, client_protocol::ClientRequest, wire,
+    Bundle, Digest, Instruction, Recipients, TransferId, client_protocol::ClientRequest, wire,
 };
 use tokio::time::Instant;
 
@@ -22,6 +22,8 @@ const SIGNATURE_RETRY_DELAY: Duration = Duration::from_millis(200);
 pub(super) struct PendingBundle {
     /// Also the request id of its messages.
     pub id: BundleId,
+    pub digest: Digest,
+    pub instructions: Vec<Instruction>,
     pub weight: u32,
     pub reserved_bytes: usize,
     /// Links hold weak references to both messages, and skip those that are dropped.
@@ -73,10 +75,11 @@ impl SentTransfer {
             || digests.map_or_else(|| hash_bytes(&transfer.payload), |x| x.plaintext_hash);
         let result = match transfer.handle_hashed_entry(entry.clone(), keys, hash_payload) {
             Step::Finish(TransferResult::Certified(entry))
-                if entry.is_content_unverified() || Comparison::lacks_opening(transfer, &entry) =>
+                if Comparison::lacks_opening(transfer, &entry) =>
             {
                 None
             }
+            Step::Finish(TransferResult::Unverified(_)) => None,
             Step::Finish(result) => Some(result),
             // Encryption is deterministic, so an equal envelope has an equal plaintext.
             Step::ReadPayload(entry) if has_own_envelope => Some(TransferResult::Certified(entry)),
@@ -156,6 +159,8 @@ impl PendingBundle {
         let encode_request = |request| Arc::new(wire::encode_message(&(id, request)).into());
         Ok(Self {
             id,
+            digest,
+            instructions: bundle.instructions.clone(),
             weight: bundle.get_weight(),
             reserved_bytes,
             await_message: encode_request(ClientRequest::build_await(&network.id, &bundle)),

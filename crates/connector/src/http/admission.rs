@@ -1,12 +1,13 @@
 //! Refuses with 429 what cannot be served, and queues nothing. The client's window decides how many
 //! transfers settle in time. The limits here only bound the memory and CPU time that requests hold.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::{Extension, body::HttpBody, extract::Request};
 use bytes::Bytes;
+use memchr::memmem::Finder;
 use pelham_iso20022::MAX_MESSAGE_BYTES;
-use pelham_payments::Settler;
+use pelham_payments::{Settler, Submission};
 use pelham_types::MAX_PAYLOAD_BYTES;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -15,10 +16,9 @@ use tokio::{
 };
 
 use super::{
-    backlog::must_refuse_submission,
-    body::{MAX_JSON_BYTES, discard_request, read_body},
-    error::ApiError,
-    response::ResponsePermit,
+    body::{MAX_JSON_BYTES, START_BYTES, discard_request, read_body},
+    error::{ApiError, WAITING_TRANSFERS},
+    response::{ResponsePermit, is_excess_request},
     retry_delay::RetryDelay,
 };
 
@@ -123,7 +123,7 @@ impl Admission {
         &self,
         request: Request,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        read_body(request, MAX_JSON_BYTES, |count| self.reserve_bytes(count)).await
+        read_body(request, MAX_JSON_BYTES, |count| self.reserve_bytes(count), |_| Ok(())).await
     }
 
     /// Reads the JSON body of new payments, unless there is no capacity for one.
@@ -131,50 +131,78 @@ impl Admission {
         &self,
         request: Request,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        self.admit_request(request, MAX_JSON_BYTES).await
+        let is_bulk = is_bulk_request(&request);
+        if let Err(error) = self.check_capacity(is_bulk, is_excess_request()) {
+            discard_request(request);
+            return Err(self.record_refusal(error));
+        }
+        let body = self.read_body(request).await?;
+        // Many requests may have passed the first check while their bodies were on the way.
+        self.check_capacity(is_bulk, false).map_err(|error| self.record_refusal(error))?;
+        self.retry_delay.record_admission();
+        Ok(body)
     }
 
-    /// Like [`Self::read_payments`] for an ISO 20022 message.
+    /// Like [`Self::read_payments`] for an ISO 20022 message. Its start is always read, because a pacs.002
+    /// is exempt: two overloaded banks would let each other's reservations expire.
     pub(super) async fn read_message(
         &self,
         request: Request,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        self.admit_request(request, MAX_MESSAGE_BYTES).await
+        let (is_bulk, is_excess) = (is_bulk_request(&request), is_excess_request());
+        let check_start = |body: &[u8]| match self.check_capacity(is_bulk, is_excess) {
+            Err(error) if !may_have_answers(body) => Err(self.record_refusal(error)),
+            _ => Ok(()),
+        };
+        let reserve_bytes = |count| self.reserve_bytes(count);
+        let (body, permit) =
+            read_body(request, MAX_MESSAGE_BYTES, reserve_bytes, check_start).await?;
+        if body.len() > START_BYTES {
+            check_start(&body)?;
+        }
+        self.retry_delay.record_admission();
+        Ok((body, permit))
     }
 
-    async fn admit_request(
-        &self,
-        request: Request,
-        max_bytes: usize,
-    ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        let is_bulk = request.body().size_hint().lower() > MAX_SINGLE_BODY_BYTES;
-        let check_window = || {
-            self.settler.check_capacity()?;
-            if is_bulk {
-                self.settler.check_bulk_capacity()?;
-            }
-            Ok(())
-        };
-        let capacity = check_window().and_then(|()| match must_refuse_submission() {
-            true => Err(ApiError::from_overload("requests for this connector's cores")),
+    /// Refuses a message that was admitted as a pacs.002, if it has no answers and there is no capacity.
+    pub(super) fn check_exemption(&self, body: &[u8], answer_count: usize) -> Result<(), ApiError> {
+        match answer_count == 0 && may_have_answers(body) {
+            true => self.check_capacity(false, false).map_err(|error| self.record_refusal(error)),
             false => Ok(()),
-        });
-        let add_delay =
-            |error: ApiError| error.with_min_delay(self.retry_delay.record_refusal(Instant::now()));
-        if let Err(error) = capacity {
-            discard_request(request);
-            return Err(add_delay(error));
         }
-        let body = read_body(request, max_bytes, |count| self.reserve_bytes(count)).await?;
-        // Many requests may have passed the first check while their bodies were on the way.
-        check_window().map_err(add_delay)?;
-        self.retry_delay.record_admission();
-        Ok(body)
+    }
+
+    /// Fails if the client's window has filled since the admission of a single payment.
+    pub(super) fn check_refusal(&self, submission: &Submission) -> Result<(), ApiError> {
+        let refuse = || self.record_refusal(ApiError::from_overload(WAITING_TRANSFERS));
+        if submission.is_refused() { Err(refuse()) } else { Ok(()) }
+    }
+
+    fn check_capacity(&self, is_bulk: bool, is_excess: bool) -> Result<(), ApiError> {
+        if is_excess {
+            return Err(ApiError::from_overload("requests for this connector's cores"));
+        }
+        self.settler.check_capacity()?;
+        Ok(if is_bulk { self.settler.check_bulk_capacity() } else { Ok(()) }?)
+    }
+
+    fn record_refusal(&self, error: ApiError) -> ApiError {
+        error.with_min_delay(self.retry_delay.record_refusal(Instant::now()))
     }
 
     fn reserve_bytes(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
         acquire_permits(&self.body_bytes, count, "pending request bytes")
     }
+}
+
+fn is_bulk_request(request: &Request) -> bool {
+    request.body().size_hint().lower() > MAX_SINGLE_BODY_BYTES
+}
+
+/// Returns whether the start of `body` names the body element of a pacs.002.
+fn may_have_answers(body: &[u8]) -> bool {
+    static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new("FIToFIPmtStsRpt"));
+    FINDER.find(&body[..body.len().min(START_BYTES)]).is_some()
 }
 
 fn acquire_permits(

@@ -27,15 +27,18 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: usize = 1 << 20;
 /// The most memory that a `Content-Length` takes before its bytes arrive.
 const MAX_PREALLOCATED_BYTES: u64 = 16 << 10;
+/// The start of a body, which tells its kind.
+pub(super) const START_BYTES: usize = 16 << 10;
 /// Parsing this many bytes takes about a millisecond.
 const MAX_INLINE_BYTES: usize = 64 << 10;
 
 /// Reads up to `max_bytes`, and calls `reserve_bytes` as they arrive, so that a stalled sender holds
-/// only what it has sent.
+/// only what it has sent. Calls `check_start` with the first [`START_BYTES`] or more, or the whole body.
 pub(super) async fn read_body(
     request: Request,
     max_bytes: usize,
     reserve_bytes: impl Fn(usize) -> Result<OwnedSemaphorePermit, ApiError>,
+    check_start: impl Fn(&[u8]) -> Result<(), ApiError>,
 ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
     let declared_bytes = request.body().size_hint().lower();
     if declared_bytes > max_bytes as u64 {
@@ -51,22 +54,29 @@ pub(super) async fn read_body(
             let message = format!("the body did not arrive within {limit:?}");
             return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message));
         };
-        let Some(frame) = frame else { return Ok((bytes.into_boxed_slice().into(), permit)) };
+        let Some(frame) = frame else {
+            if bytes.len() < START_BYTES {
+                check_start(&bytes)?;
+            }
+            return Ok((bytes.into_boxed_slice().into(), permit));
+        };
         let frame = frame
             .map_err(|error| ApiError::from_invalid_request(format!("broken body: {error}")))?;
         let data = frame.into_data().unwrap_or_default();
-        let reservation = match bytes.len() + data.len() > max_bytes {
-            true => Err(build_size_error(max_bytes)),
-            false => reserve_bytes(data.len()),
-        };
-        match reservation {
-            Ok(added) => permit.merge(added),
-            Err(error) => {
-                discard_body(body);
-                return Err(error);
+        let previous_length = bytes.len();
+        let mut append_data = || {
+            if previous_length + data.len() > max_bytes {
+                return Err(build_size_error(max_bytes));
             }
+            permit.merge(reserve_bytes(data.len())?);
+            bytes.extend_from_slice(&data);
+            let has_reached_start = (previous_length + 1..=bytes.len()).contains(&START_BYTES);
+            if has_reached_start { check_start(&bytes) } else { Ok(()) }
+        };
+        if let Err(error) = append_data() {
+            discard_body(body);
+            return Err(error);
         }
-        bytes.extend_from_slice(&data);
     }
 }
 

@@ -11,6 +11,9 @@ use utoipa::ToSchema;
 
 use pelham_payments::settlement::shorten_message;
 
+/// The resource that a full window of the client exhausts.
+pub(super) const WAITING_TRANSFERS: &str = "transfers that wait for the network";
+
 /// A request that was not carried out.
 #[derive(Debug, Serialize, ToSchema)]
 #[schema(as = Error)]
@@ -71,7 +74,7 @@ impl ApiError {
 impl From<Overload> for ApiError {
     fn from(Overload { retry_after }: Overload) -> Self {
         let retry_after_s = (retry_after.as_secs_f64().ceil() as u32).max(1);
-        Self { retry_after_s, ..Self::from_overload("transfers that wait for the network") }
+        Self { retry_after_s, ..Self::from_overload(WAITING_TRANSFERS) }
     }
 }
 

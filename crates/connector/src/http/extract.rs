@@ -4,7 +4,7 @@ use std::fmt;
 
 use axum::{
     extract::{self, FromRequestParts},
-    http::request::Parts,
+    http::{Uri, request::Parts},
 };
 use pelham_types::{
     AccountId, Configuration, TransferId,
@@ -30,7 +30,13 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        (extract::Query::try_from_uri(&parts.uri).map(|query| Self(query.0)))
+        Self::parse(&parts.uri)
+    }
+}
+
+impl<T: DeserializeOwned> Query<T> {
+    pub(super) fn parse(uri: &Uri) -> Result<Self, ApiError> {
+        (extract::Query::try_from_uri(uri).map(|query| Self(query.0)))
             .map_err(|rejection| ApiError::from_invalid_request(rejection.body_text()))
     }
 }

@@ -12,8 +12,8 @@ use axum::{
 use pelham_client::TransferResult;
 use pelham_iso20022::{Funding, parse_positive_amount};
 use pelham_payments::{
-    Ledger, check_timeout,
-    open_payments::{build_funding_request, find_payment, submit_funding},
+    Ledger, Terms, check_timeout,
+    open_payments::{PROPOSAL_LIFETIME_MS, build_proposal, find_payment, submit_funding},
     settlement::is_already_settled,
 };
 use pelham_types::{
@@ -31,8 +31,6 @@ use super::{
     views::ResultView,
 };
 
-/// The time for which a proposal is valid.
-const PROPOSAL_LIFETIME_MS: u64 = 3_600_000;
 /// How far the proposer's clock may be ahead of an approver's.
 const MAX_CLOCK_SKEW_MS: u64 = 600_000;
 
@@ -85,20 +83,12 @@ pub(super) async fn submit_funding_request(
     };
     let (id, funding) = service.check_configuration(parse_funding).await?;
     if needs_approvals(&service) {
-        let Funding { member, currency, amount } = funding;
-        let action = Action::Fund { member, currency: currency.code, amount };
-        return Ok((
-            StatusCode::ACCEPTED,
-            Json(propose_action(&service, request.id, action).await?),
-        ));
+        let proposal = propose_action(&service, request.id, funding.to_action()).await?;
+        return Ok((StatusCode::ACCEPTED, Json(proposal)));
     }
-    let submission = service.settler.begin_submission();
-    let result = match submission.get_member() {
-        OPERATOR => submit_funding(&submission, &request.id, funding).await,
-        _ => {
-            submission.submit_transfer(build_funding_request(id, funding, request.timeout_ms)).await
-        }
-    };
+    let terms = Terms { timeout_ms: request.timeout_ms, ..Terms::default() };
+    let submission = service.settler.begin_submission().with_terms(terms);
+    let result = submit_funding(&submission, &request.id, funding, Default::default()).await;
     Ok(build_response(&service, id, &result))
 }
 
@@ -180,12 +170,14 @@ pub(super) async fn propose_action(
     reference: String,
     action: Action,
 ) -> Result<ResultView, ApiError> {
-    let expires_at_ms = service.client.get_time_ms() + PROPOSAL_LIFETIME_MS;
-    let mut proposal = ProposedAction { reference, expires_at_ms, action, approvals: Vec::new() };
+    let mut proposal = build_proposal(reference, action, service.client.get_time_ms());
     add_approval(service, &mut proposal).await.map(|()| ResultView::from_proposal(proposal))
 }
 
-async fn add_approval(service: &Service, proposal: &mut ProposedAction) -> Result<(), ApiError> {
+pub(super) async fn add_approval(
+    service: &Service,
+    proposal: &mut ProposedAction,
+) -> Result<(), ApiError> {
     let signer = service.client.get_signer();
     let signature =
         signer.sign_digest(&proposal.compute_digest(&service.client.get_network().id)).await;

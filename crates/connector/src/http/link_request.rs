@@ -108,6 +108,7 @@ impl LegRequest {
         let request = TransferRequest {
             id: self.id.clone(),
             creditor: MemberName(self.creditor.0.clone()),
+            debtor: None,
             amount: self.amount.clone(),
             currency: self.currency.clone(),
             payload_base64: self.payload_base64.as_deref().map(Into::into),

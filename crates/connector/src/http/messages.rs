@@ -9,6 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use futures_util::{FutureExt, TryFutureExt, future::ready};
 use pelham_iso20022::{
     Rejection, format_ledger_reference,
     pacs002::{Original, Status, StatusReport, TransactionStatus},
@@ -17,7 +18,7 @@ use pelham_payments::{
     Priority, SettlementMode, Terms,
     message::{PreparedMessage, render_report},
 };
-use pelham_types::{Configuration, LinkLeg, TransferId};
+use pelham_types::{Configuration, LinkLeg, ProposedAction, TransferId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -26,11 +27,14 @@ use super::{
     body::run_cpu_job,
     error::ApiError,
     extract::{Query, parse_json},
+    funding::add_approval,
     link_request::{LegRequest, parse_legs},
     openapi::Binary,
     request_log::RequestRecord,
     uncancelable::run_uncancelable,
 };
+
+pub(super) const MESSAGE_PATH: &str = "/v1/iso20022";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -109,10 +113,14 @@ struct TransactionResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     rejection: Option<RejectionView>,
-    /// With a rejection, the outcome of the other payment that has this id or reference.
+    /// With a rejection or a lost key, the outcome of the payment that has this id or reference.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(example = "ORIGINAL-ACSC")]
     original: Option<String>,
+    /// If a camt.050 needs several operators: the body for `POST /v1/approvals` at the next one's connector.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    proposal: Option<Box<ProposedAction>>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -128,7 +136,7 @@ struct RejectionView {
 ///
 /// A generated client should use `POST /v1/messages`, because some generators cannot send XML.
 #[utoipa::path(
-    post, path = "/v1/iso20022", tag = "submit", params(MessageQuery),
+    post, path = MESSAGE_PATH, operation_id = "submit_message", tag = "submit", params(MessageQuery),
     request_body(content = String, content_type = "application/xml"),
     responses(
         (status = 200, description = "A pacs.002 (camt.025 for a camt.050): ACSC, RJCT, ACSP, PDNG, or ACTC for a delivered notice",
@@ -137,15 +145,27 @@ struct RejectionView {
             body = inline(Binary), content_type = "application/xml"),
     )
 )]
-pub(super) async fn submit_message(
+pub(super) async fn route_message(
     State(service): State<Arc<Service>>,
-    Query(query): Query<MessageQuery>,
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    settle_message(service, record, request, |body| Ok((body, None)), query.to_purpose()?)
-        .await
-        .map(build_xml_response)
+    submit_message(service, record, request).await
+}
+
+/// Is [`route_message`] without the router.
+pub(super) fn submit_message(
+    service: Arc<Service>,
+    record: Arc<RequestRecord>,
+    request: Request,
+) -> impl Future<Output = Result<Response, ApiError>> {
+    let query = Query::<MessageQuery>::parse(request.uri());
+    match query.and_then(|query| query.0.to_purpose()) {
+        Ok(purpose) => settle_message(service, record, request, |body| Ok((body, None)), purpose)
+            .map_ok(build_xml_response)
+            .left_future(),
+        Err(error) => ready(Err(error)).right_future(),
+    }
 }
 
 /// Get the final outcomes of a pacs.008, pacs.009 or pacs.004, without paying
@@ -247,7 +267,8 @@ async fn settle_message(
         message
     };
     let configuration = service.get_configuration();
-    let message = prepare(&configuration);
+    let mut message = prepare(&configuration);
+    service.admission.check_exemption(&body, message.count_answers())?;
     let permits = (
         service.admission.reserve_transfers(message.iter_payloads(), permit)?,
         service.admission.reserve_answers(message.count_answers())?,
@@ -257,8 +278,15 @@ async fn settle_message(
             Purpose::Submit { terms, .. } => service.settler.begin_submission().with_terms(terms),
             Purpose::Resolve => service.settler.begin_submission(),
         };
-        let message = submission.confirm_message((configuration, message), &body, prepare).await;
-        let report = submission.settle_message(&message).await;
+        let submission = submission.with_refusal(message.is_single_payment());
+        submission.confirm_message((configuration, &mut message), &body, prepare).await;
+        let mut report = submission.settle_message(&message).await;
+        service.admission.check_refusal(&submission)?;
+        if let Ok([TransactionStatus { proposal: Some(proposal), .. }]) =
+            report.statuses.as_deref_mut()
+        {
+            Box::pin(add_approval(&service, proposal)).await?;
+        }
         let submitted = report.statuses.iter().flatten().filter(|item| item.inquiry.is_none());
         let statuses = submitted.map(|item| (item.status.clone(), item.is_already_settled()));
         let refusal =
@@ -267,9 +295,9 @@ async fn settle_message(
             report.original_id.clone().unwrap_or_default(),
             statuses.chain(refusal),
         );
-        report
+        Ok(report)
     };
-    Ok(run_uncancelable(permits, settlement).await)
+    run_uncancelable(permits, settlement).await
 }
 
 async fn resolve_legs(service: &Service, legs: &[LegRequest]) -> Result<Vec<LinkLeg>, ApiError> {
@@ -316,6 +344,7 @@ impl From<&TransactionStatus> for TransactionResult {
             ledger_reference: transaction.status.get_location().map(format_ledger_reference),
             rejection,
             original: transaction.original.as_ref().map(Original::format_code),
+            proposal: transaction.proposal.clone(),
         }
     }
 }

@@ -1,77 +1,112 @@
-//! What precedes and follows the handler of every request. It is one layer, because each costs 5 us.
+//! What precedes and follows the handler of every request.
+//!
+//! The route of single ISO 20022 messages bypasses the router, whose layers would take a tenth of its time.
 
 use std::sync::Arc;
 
 use axum::{
+    Router,
     extract::{MatchedPath, Request, State},
-    http::{HeaderValue, header},
+    http::{HeaderValue, Method, header},
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Response},
 };
+use futures_util::{FutureExt, future::BoxFuture};
+use hyper::service::Service as _;
+use hyper_util::service::TowerToHyperService;
 
 use super::{
-    Scope, Scopes,
+    Service,
     caller::{Caller, refuse_credentials},
-    metrics::Metrics,
+    messages::{MESSAGE_PATH, submit_message},
     request_log::RequestRecord,
-    routes::{Access, AccessTable},
+    routes::{Access, find_route},
     scope::refuse_scope,
 };
 
-pub(super) struct MiddlewareState {
-    pub access_table: AccessTable,
-    pub metrics: Arc<Metrics>,
-    pub logs_requests: bool,
+/// Passes the requests of one connection to their handlers.
+pub(super) struct Dispatcher {
+    service: Arc<Service>,
+    router: TowerToHyperService<Router>,
+    caller: Arc<Caller>,
 }
 
-/// Gives the request its [`RequestRecord`], and checks its credentials before its body is read.
+impl Dispatcher {
+    pub fn new(service: Arc<Service>, router: Router, caller: Arc<Caller>) -> Self {
+        Self { service, router: TowerToHyperService::new(router), caller }
+    }
+
+    pub fn dispatch_request(&self, mut request: Request) -> BoxFuture<'static, Response> {
+        if request.method() != Method::POST || request.uri().path() != MESSAGE_PATH {
+            request.extensions_mut().insert(Arc::clone(&self.caller));
+            return self.router.call(request).map(IntoResponse::into_response).boxed();
+        }
+        let service = Arc::clone(&self.service);
+        let (record, result) = check_request(&service, &self.caller, Some(MESSAGE_PATH), request);
+        Box::pin(async move {
+            let response = match result {
+                Ok(request) => {
+                    submit_message(service, Arc::clone(&record), request).await.into_response()
+                }
+                Err(refusal) => *refusal,
+            };
+            finish_response(&record, response)
+        })
+    }
+}
+
+/// The router's one layer.
 pub(super) async fn handle_request(
-    State(state): State<Arc<MiddlewareState>>,
+    State(service): State<Arc<Service>>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    let caller: Arc<Caller> = request.extensions_mut().remove().expect("the server adds it");
-    let (peer, metrics) = (caller.get_peer(), Arc::clone(&state.metrics));
-    let record = Arc::new(RequestRecord::new(&request, peer, metrics, state.logs_requests));
-    let mut response = match check_access(&state.access_table, &caller, &request, &record) {
-        Ok(()) => {
+    let caller: Arc<Caller> = request.extensions_mut().remove().expect("the dispatcher adds it");
+    let path = request.extensions().get::<MatchedPath>().cloned();
+    let (record, result) =
+        check_request(&service, &caller, path.as_ref().map(MatchedPath::as_str), request);
+    let response = match result {
+        Ok(mut request) => {
             request.extensions_mut().insert(Arc::clone(&record));
             next.run(request).await
         }
-        Err(Refusal::Credentials(message)) => refuse_credentials(message),
-        Err(Refusal::Scope(scope, granted)) => refuse_scope(request, scope, granted),
+        Err(refusal) => *refusal,
     };
+    finish_response(&record, response)
+}
+
+/// Starts the record of `request` for the route `path`, and checks its credentials before its body is read.
+fn check_request(
+    service: &Service,
+    caller: &Caller,
+    path: Option<&str>,
+    request: Request,
+) -> (Arc<RequestRecord>, Result<Request, Box<Response>>) {
+    let (route, access) = path.and_then(|path| find_route(request.method(), path)).unzip();
+    let (metrics, peer) = (Arc::clone(&service.metrics), caller.get_peer());
+    let record =
+        Arc::new(RequestRecord::new(&request, route, peer, metrics, service.logs_requests));
+    let access = access.flatten();
+    if access == Some(Access::Public) {
+        return (record, Ok(request));
+    }
+    let result = caller.authenticate_request(request.headers());
+    let result = result.map_err(|x| Box::new(refuse_credentials(x))).and_then(|token| {
+        record.record_token(token.name);
+        match access {
+            Some(Access::Scope(scope)) if !token.scopes.contains(scope) => {
+                Err(refuse_scope(request, scope, token.scopes).into())
+            }
+            // Without an access rule there is no route, and the answer is 404 or 405.
+            _ => Ok(request),
+        }
+    });
+    (record, result)
+}
+
+fn finish_response(record: &RequestRecord, mut response: Response) -> Response {
     record.record_status(response.status());
     // A proxy may otherwise cache a 404, and repeat it after the transfer has settled.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
-}
-
-enum Refusal {
-    /// With the remedy.
-    Credentials(&'static str),
-    /// With the required scope and the token's.
-    Scope(Scope, Scopes),
-}
-
-fn check_access(
-    table: &AccessTable,
-    caller: &Caller,
-    request: &Request,
-    record: &RequestRecord,
-) -> Result<(), Refusal> {
-    let route = request.extensions().get::<MatchedPath>();
-    let access = route.and_then(|route| table.find_access(request.method(), route.as_str()));
-    if access == Some(Access::Public) {
-        return Ok(());
-    }
-    let token = caller.authenticate_request(request.headers()).map_err(Refusal::Credentials)?;
-    record.record_token(token.name);
-    match access {
-        Some(Access::Scope(scope)) if !token.scopes.contains(scope) => {
-            Err(Refusal::Scope(scope, token.scopes))
-        }
-        // Without an access rule there is no route, and the answer is 404 or 405.
-        _ => Ok(()),
-    }
 }

@@ -7,7 +7,6 @@
 
 mod account;
 mod admission;
-mod backlog;
 mod body;
 mod caller;
 mod error;
@@ -38,6 +37,8 @@ mod token;
 mod transfer_request;
 mod uncancelable;
 mod views;
+mod worker;
+mod write_buffer;
 
 use std::{sync::Arc, time::Duration};
 
@@ -54,11 +55,9 @@ pub use tls::TlsFiles;
 pub use token::TokenFile;
 use tokio_util::sync::CancellationToken;
 pub use transfer_request::{RequestError, parse_batch, parse_transfer};
+pub use write_buffer::WriteBuffer;
 
-use self::{
-    admission::Admission, error::ApiError, metrics::Metrics, middleware::MiddlewareState,
-    policy::PolicyReceiver,
-};
+use self::{admission::Admission, error::ApiError, metrics::Metrics, policy::PolicyReceiver};
 
 /// What all requests share.
 struct Service {
@@ -73,6 +72,7 @@ struct Service {
     read_timeout: Duration,
     /// Cancelled when the server stops, which ends the event streams.
     shutdown: CancellationToken,
+    logs_requests: bool,
 }
 
 impl Service {
@@ -106,17 +106,15 @@ impl Service {
     }
 }
 
-fn build_router(service: Service, logs_requests: bool) -> Router {
+fn build_router(service: Arc<Service>) -> Router {
     let refuse_route = |status| {
         let message = "no such method and path; GET /openapi.json lists the routes";
         move || async move { ApiError::new(status, "unknown_route", message) }
     };
-    let (router, access_table) = routes::list_routes().into_router();
-    let metrics = Arc::clone(&service.metrics);
-    let state = Arc::new(MiddlewareState { access_table, metrics, logs_requests });
-    router
+    routes::list_routes()
+        .into_router()
         .fallback(refuse_route(StatusCode::NOT_FOUND))
         .method_not_allowed_fallback(refuse_route(StatusCode::METHOD_NOT_ALLOWED))
-        .layer(from_fn_with_state(state, middleware::handle_request))
-        .with_state(Arc::new(service))
+        .layer(from_fn_with_state(Arc::clone(&service), middleware::handle_request))
+        .with_state(service)
 }

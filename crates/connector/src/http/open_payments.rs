@@ -46,7 +46,7 @@ struct AnswerRequest {
     /// A BIC, a clearing id or a member index.
     #[schema(value_type = String, example = "BKAAZZ00")]
     debtor: MemberName,
-    /// The payment's `id` in the stream, or a reference that a look-up finds.
+    /// The payment's `id` in the stream, or the reference from which that is derived.
     id: String,
     answer: Decision,
     /// The ISO 20022 code of a rejection.

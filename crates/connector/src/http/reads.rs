@@ -1,12 +1,15 @@
 //! The routes that read certified state.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, slice, sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, http::StatusCode};
 use bytes::Bytes;
-use pelham_client::{CertifiedEntry, Lookup, ReadOptions};
+use pelham_client::{CertifiedEntry, Lookup, ReadError, ReadOptions};
 use pelham_iso20022::{derive_return_id, format_time};
-use pelham_payments::{UNSEARCHABLE_REFERENCES, lookup_reference, settlement::describe_record};
+use pelham_payments::{
+    PayloadError, UNSEARCHABLE_REFERENCES, check_content, lookup_reference,
+    settlement::describe_record,
+};
 use pelham_types::{
     AccountId, Configuration, Digest, Header, HeaderProof, OPERATOR, Receipt, Role,
     input::{MemberError, parse_member},
@@ -40,6 +43,9 @@ pub(super) struct LookupQuery {
     /// Selects the `reserved` or `queued` entry of a payment that has ended. Its receipt proves the payload.
     #[serde(default)]
     first_entry: bool,
+    /// Returns even a payload that contradicts its entry, as evidence. Never book from it.
+    #[serde(default)]
+    unchecked: bool,
     /// Answer from this certified height or a later one.
     #[serde(default)]
     min_height: u64,
@@ -179,7 +185,7 @@ pub(super) async fn add_opening(
             content_type = "application/octet-stream"),
         (status = 403, description = "The member is neither debtor nor creditor", body = ApiError),
         (status = 404, description = "No outcome so far; it may still settle", body = ApiError),
-        (status = 410, description = "`bad_encoding` or `missing_key`", body = ApiError),
+        (status = 410, description = "`bad_encoding`, `missing_key` or `contradicts_entry`", body = ApiError),
         (status = 503, description = "No validator answered", body = ApiError),
     )
 )]
@@ -190,8 +196,25 @@ pub(super) async fn get_payload(
 ) -> Result<Bytes, ApiError> {
     let certified = service.limit_read(find_readable_entry(&service, &id, &query)).await?;
     // The client ends this read itself, and extends its timeout while a response is arriving.
-    let payload = service.client.get_payload(&certified, ReadOptions::default()).await?;
-    payload.into_result().map_err(|x| ApiError::new(StatusCode::GONE, x.code, x.to_string()))
+    let read = service.client.get_contents(slice::from_ref(&certified), ReadOptions::default());
+    let content = read.await?.swap_remove(0);
+    let payload = match query.unchecked {
+        true => content.payload.into_result().map_err(PayloadError::from),
+        false => {
+            let submission = service.settler.begin_submission();
+            let check = check_content(&submission, &certified, &content).await;
+            check.map_err(|_| service.build_registration_error())?.payload
+        }
+    };
+    payload.map_err(|error| ApiError::new(StatusCode::GONE, error.get_code(), error.to_string()))
+}
+
+impl Service {
+    /// Returns the error of a failed [`check_content`].
+    pub(super) fn build_registration_error(&self) -> ReadError {
+        let cause = "the debtor's registered id element cannot be read".into();
+        ReadError::Timeout { timeout: self.read_timeout, cause }
+    }
 }
 
 /// Like [`find_entry`], but fails with 403 if the member may not read the entry's payload.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use axum::{
-    extract::{MatchedPath, Request},
+    extract::Request,
     http::{Method, StatusCode},
 };
 use pelham_iso20022::{Reason, Rejection, pacs002::Status};
@@ -28,7 +28,7 @@ pub(super) struct RequestRecord {
     method: Method,
     /// Without the query, where a caller might put a token.
     path: String,
-    route: Option<MatchedPath>,
+    route: Option<&'static str>,
     status: OnceLock<StatusCode>,
     token_name: OnceLock<Arc<str>>,
     /// The first transfer's or the message's id, and the outcomes.
@@ -38,6 +38,7 @@ pub(super) struct RequestRecord {
 impl RequestRecord {
     pub fn new(
         request: &Request,
+        route: Option<&'static str>,
         peer: SocketAddr,
         metrics: Arc<Metrics>,
         is_logged: bool,
@@ -49,7 +50,7 @@ impl RequestRecord {
             peer,
             method: request.method().clone(),
             path: shorten_message(request.uri().path().into()),
-            route: request.extensions().get().cloned(),
+            route,
             status: OnceLock::new(),
             token_name: OnceLock::new(),
             submission: OnceLock::new(),
@@ -93,7 +94,7 @@ impl Drop for RequestRecord {
         let status = self.status.get().map_or(DISCONNECTED_STATUS.0, StatusCode::as_u16);
         let (duration, submission) = (self.started_at.elapsed(), self.submission.get());
         // A caller must not be able to create series.
-        let route = self.route.as_ref().map_or("other", MatchedPath::as_str);
+        let route = self.route.unwrap_or("other");
         let is_known_method = matches!(self.method, Method::GET | Method::POST);
         let method = if is_known_method { self.method.as_str() } else { "other" };
         let status_text = self.status.get().map_or(DISCONNECTED_STATUS.1, StatusCode::as_str);

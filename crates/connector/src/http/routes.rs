@@ -1,6 +1,6 @@
 //! The routes, each with the scope that a token needs for it.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::{Json, Router, handler::Handler, http::Method, routing::get};
 use utoipa::openapi::{OpenApi, security::SecurityRequirement};
@@ -24,14 +24,14 @@ pub(super) enum Access {
 }
 
 /// The path, the method and the access rule of every route.
-pub(super) struct AccessTable(Vec<(String, Method, Access)>);
+type AccessTable = Vec<(String, Method, Access)>;
 
-impl AccessTable {
-    /// Returns the rule of the handler that serves `method` at the route `path`, if there is one.
-    pub fn find_access(&self, method: &Method, path: &str) -> Option<Access> {
-        let method = if method == Method::HEAD { &Method::GET } else { method };
-        self.0.iter().find(|rule| rule.0 == path && rule.1 == method).map(|rule| rule.2)
-    }
+/// Returns the route `path` if it exists, and the rule of the handler that serves `method` there, if any.
+pub(super) fn find_route(method: &Method, path: &str) -> Option<(&'static str, Option<Access>)> {
+    static TABLE: LazyLock<AccessTable> = LazyLock::new(|| list_routes().into_access_table());
+    let method = if method == Method::HEAD { &Method::GET } else { method };
+    let mut rules = TABLE.iter().filter(|rule| rule.0 == path).peekable();
+    Some((&rules.peek().copied()?.0, rules.find(|rule| rule.1 == method).map(|rule| rule.2)))
 }
 
 pub(super) fn list_routes() -> ScopedRoutes {
@@ -39,7 +39,7 @@ pub(super) fn list_routes() -> ScopedRoutes {
         .add_route(Scope::Submit, routes!(submit::submit_transfer))
         .add_route(Scope::Submit, routes!(submit::submit_batch))
         .add_route(Scope::Submit, routes!(submit::resolve_transfer))
-        .add_route(Scope::Submit, routes!(messages::submit_message))
+        .add_route(Scope::Submit, routes!(messages::route_message))
         .add_route(Scope::Submit, routes!(messages::resolve_message))
         .add_route(Scope::Submit, routes!(messages::submit_json_message))
         .add_route(Scope::Submit, routes!(messages::resolve_json_message))
@@ -78,10 +78,7 @@ mod scoped {
 
     impl ScopedRoutes {
         pub fn new() -> Self {
-            Self(
-                OpenApiRouter::with_openapi(openapi::build_base_document()),
-                AccessTable(Vec::new()),
-            )
+            Self(OpenApiRouter::with_openapi(openapi::build_base_document()), Vec::new())
         }
 
         /// Serves `route` only to tokens with `scope`, and states that in the OpenAPI document.
@@ -98,7 +95,7 @@ mod scoped {
                     let Some(operation) = operation else { continue };
                     operation.security =
                         Some(vec![SecurityRequirement::new("token", [scope.get_name()])]);
-                    self.1.0.push((path.clone(), method, Access::Scope(scope)));
+                    self.1.push((path.clone(), method, Access::Scope(scope)));
                 }
                 let others = [&item.head, &item.options, &item.trace];
                 assert!(others.iter().all(|x| x.is_none()), "a method of {path} has no scope");
@@ -113,12 +110,16 @@ mod scoped {
             path: &str,
             handler: impl Handler<T, Arc<Service>>,
         ) -> Self {
-            self.1.0.push((path.into(), Method::GET, access));
+            self.1.push((path.into(), Method::GET, access));
             Self(self.0.route(path, get(handler)), self.1)
         }
 
-        pub fn into_router(self) -> (Router<Arc<Service>>, AccessTable) {
-            (self.0.into(), self.1)
+        pub fn into_router(self) -> Router<Arc<Service>> {
+            self.0.into()
+        }
+
+        pub fn into_access_table(self) -> AccessTable {
+            self.1
         }
 
         pub fn into_document(self) -> OpenApi {

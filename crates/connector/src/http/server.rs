@@ -1,6 +1,7 @@
 //! The listener: HTTP/1.1 and HTTP/2, with TLS unless the address is loopback.
 
 use std::{
+    convert::Infallible,
     io,
     net::SocketAddr,
     path::PathBuf,
@@ -12,18 +13,17 @@ use std::{
     time::Duration,
 };
 
-use axum::Router;
-use futures_util::TryFutureExt;
+use axum::{Router, body::Body};
+use futures_util::FutureExt;
 use hyper::{
     Request,
     body::Incoming,
     server::conn::{http1, http2},
-    service::{Service as _, service_fn},
+    service::service_fn,
 };
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::graceful::{GracefulShutdown, Watcher},
-    service::TowerToHyperService,
 };
 use pelham_client::Client;
 use pelham_config::ConfigError;
@@ -42,13 +42,15 @@ use tokio_util::sync::CancellationToken;
 use super::{
     Service, TlsFiles, TokenFile,
     admission::Admission,
-    backlog::get_request_runtime,
     build_router,
     caller::Caller,
     metrics::Metrics,
+    middleware::Dispatcher,
     policy::{PolicyLoader, PolicyReceiver},
     response::{CHUNK_BYTES, ChunkedBody, StreamExecutor, WRITE_TIMEOUT},
     socket::CallerSocket,
+    worker::{Placement, spawn_connection},
+    write_buffer::WriteBuffer,
 };
 
 /// In HTTP/1.1, each pending request occupies a connection.
@@ -121,6 +123,7 @@ pub struct Server {
     url: String,
     policy_loader: Arc<PolicyLoader>,
     reload_trigger: Arc<Notify>,
+    service: Arc<Service>,
     router: Router,
     shutdown: CancellationToken,
 }
@@ -139,11 +142,12 @@ impl Server {
         let url =
             format!("{}://{bound_address}", if options.tls.is_some() { "https" } else { "http" });
         let settler = Settler::new(client.clone(), options.outcome_timeout)
-            .with_unique_transaction_id(options.unique_transaction_id);
+            .with_unique_transaction_id(options.unique_transaction_id)
+            .without_cancellation();
         let admission = Admission::new(options.max_pending_transfers, settler.clone());
         let (shutdown, read_timeout) = (CancellationToken::new(), options.read_timeout);
         let metrics = Arc::new(Metrics::new());
-        let service = Service {
+        let service = Arc::new(Service {
             client,
             settler,
             admission,
@@ -153,9 +157,18 @@ impl Server {
             abandoned_polls: Default::default(),
             read_timeout,
             shutdown: shutdown.clone(),
-        };
-        let router = build_router(service, options.logs_requests);
-        Ok(Self { listener, url, policy_loader, reload_trigger: Arc::default(), router, shutdown })
+            logs_requests: options.logs_requests,
+        });
+        let router = build_router(Arc::clone(&service));
+        Ok(Self {
+            listener,
+            url,
+            policy_loader,
+            reload_trigger: Arc::default(),
+            service,
+            router,
+            shutdown,
+        })
     }
 
     /// Returns the bound address.
@@ -188,9 +201,11 @@ impl Server {
             };
             let (policy, router, watcher) =
                 (self.policy_loader.subscribe(), self.router.clone(), graceful.watcher());
-            let socket = socket.into_std();
-            get_request_runtime().spawn(async move {
-                if let Err(error) = serve_socket(socket, policy, router, watcher).await {
+            let (socket, service) = (socket.into_std(), Arc::clone(&self.service));
+            let dispatch = |caller| Dispatcher::new(service, router, caller);
+            spawn_connection(|placement| async move {
+                if let Err(error) = serve_socket(socket, placement, policy, dispatch, watcher).await
+                {
                     tracing::debug!(%error, "connection failed");
                 }
                 drop(slot);
@@ -233,15 +248,16 @@ fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
 
 async fn serve_socket(
     socket: io::Result<std::net::TcpStream>,
+    placement: Arc<Placement>,
     mut policy: PolicyReceiver,
-    router: Router,
+    build_dispatcher: impl FnOnce(Arc<Caller>) -> Dispatcher,
     watcher: Watcher,
 ) -> io::Result<()> {
     let socket = TcpStream::from_std(socket?)?;
     socket.set_nodelay(true)?;
     let peer = socket.peer_addr()?;
     let stream_signal = Arc::new(AtomicBool::new(false));
-    let socket = CallerSocket::new(socket, stream_signal.clone());
+    let socket = CallerSocket::new(socket, placement.worker, stream_signal.clone());
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let socket = Box::pin(socket);
@@ -251,12 +267,24 @@ async fn serve_socket(
             let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
             let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
             let caller = Caller::new(peer, policy, chain);
-            let serve = serve_http(stream, caller.clone(), router, watcher, stream_signal);
+            let serve = serve_http(
+                stream,
+                placement,
+                build_dispatcher(caller.clone()),
+                watcher,
+                stream_signal,
+            );
             serve_until_revoked(&caller, serve).await
         }
         None => {
             let caller = Caller::new(peer, policy, Vec::new());
-            let serve = serve_http(socket, caller.clone(), router, watcher, stream_signal);
+            let serve = serve_http(
+                socket,
+                placement,
+                build_dispatcher(caller.clone()),
+                watcher,
+                stream_signal,
+            );
             serve_until_revoked(&caller, serve).await
         }
     }
@@ -274,22 +302,24 @@ async fn serve_until_revoked(
 
 async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    caller: Arc<Caller>,
-    router: Router,
+    placement: Arc<Placement>,
+    dispatcher: Dispatcher,
     watcher: Watcher,
     stream_signal: Arc<AtomicBool>,
 ) -> io::Result<()> {
-    let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(Arc::clone(&caller));
+    let request_placement = Arc::clone(&placement);
+    let service = service_fn(move |request: Request<Incoming>| {
         if request.uri().path() == "/v1/stream" {
             stream_signal.store(true, Ordering::Relaxed);
+            request_placement.record_stream();
         }
-        router.call(request).map_ok(ChunkedBody::wrap_response)
+        let response = dispatcher.dispatch_request(request.map(Body::new));
+        response.map(|response| Ok::<_, Infallible>(ChunkedBody::wrap_response(response)))
     });
     let mut stream = BufReader::with_capacity(HTTP2_PREFIX.len(), stream);
     if timeout(HEADER_TIMEOUT, stream.fill_buf()).await?? == HTTP2_PREFIX {
-        let connection = http2::Builder::new(StreamExecutor::new())
+        let stream = WriteBuffer::new(stream);
+        let connection = http2::Builder::new(StreamExecutor::new(placement))
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
@@ -297,8 +327,8 @@ async fn serve_http(
             .max_send_buf_size(CHUNK_BYTES)
             .keep_alive_interval(WRITE_TIMEOUT)
             .keep_alive_timeout(PING_TIMEOUT)
-            .serve_connection(TokioIo::new(stream), service);
-        return watcher.watch(connection).await.map_err(io::Error::other);
+            .serve_connection(TokioIo::new(stream.clone()), service);
+        return stream.drive_connection(watcher.watch(connection)).await?.map_err(io::Error::other);
     }
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())

@@ -28,13 +28,14 @@ use tokio::{
     time::{Sleep, sleep},
 };
 
-use super::{backlog::must_pause_reads, response::WRITE_TIMEOUT};
+use super::{response::WRITE_TIMEOUT, worker::Worker};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const READ_PAUSE: Duration = Duration::from_millis(2);
 
 pub(super) struct CallerSocket {
     stream: TcpStream,
+    worker: &'static Worker,
     /// Set when an event stream starts, and cleared by the next write.
     needs_user_timeout: Arc<AtomicBool>,
     /// Exists while `stream` is not writable. It stays elapsed until the send buffer is full again.
@@ -44,8 +45,12 @@ pub(super) struct CallerSocket {
 }
 
 impl CallerSocket {
-    pub fn new(stream: TcpStream, needs_user_timeout: Arc<AtomicBool>) -> Self {
-        Self { stream, needs_user_timeout, retry_timer: None, pause_timer: None }
+    pub fn new(
+        stream: TcpStream,
+        worker: &'static Worker,
+        needs_user_timeout: Arc<AtomicBool>,
+    ) -> Self {
+        Self { stream, worker, needs_user_timeout, retry_timer: None, pause_timer: None }
     }
 }
 
@@ -55,7 +60,7 @@ impl AsyncRead for CallerSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        while must_pause_reads() {
+        while self.worker.must_pause_reads() {
             let start_timer = || Box::pin(sleep(READ_PAUSE));
             ready!(self.pause_timer.get_or_insert_with(start_timer).as_mut().poll(context));
             self.pause_timer = None;

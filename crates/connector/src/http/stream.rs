@@ -4,28 +4,42 @@
 //! A cursor is a position in the ledger, so the caller holds all of the stream's state. It can
 //! resume on any of the member's connectors, after any delay.
 
-use std::{collections::VecDeque, io::Write, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use axum::{Json, body::Body, extract::State, http::HeaderMap, response::IntoResponse};
-use base64::{Engine, prelude::BASE64_STANDARD};
+use base64::{
+    Engine,
+    engine::{Simd, general_purpose::PAD},
+};
+use bytes::Bytes;
 use futures_util::{StreamExt, future::ready, stream};
 use parking_lot::Mutex;
 use pelham_client::{
-    PaymentStream, ReadError, ReadOptions, StreamOptions, StreamedTransfer, TransferContent,
+    CertifiedEntry, PaymentKey, PaymentStream, ReadError, ReadOptions, RecentMap, StreamOptions,
+    StreamedTransfer, TransferContent,
 };
 use pelham_iso20022::{BankReferences, format_ledger_reference};
-use pelham_payments::{extract_references, settlement::is_delivered};
+use pelham_payments::{CheckedContent, check_content, is_answerable, settlement::is_delivered};
 use pelham_scheme::documents::Documents;
 use pelham_types::{
     AccountId, Configuration, Entry, Kind, Partition, Role, client_protocol::Cursor,
 };
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::{
+    sync::mpsc,
+    task::{JoinHandle, JoinSet, spawn_blocking},
+    time::Instant,
+};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Service, error::ApiError, extract::Query, response::ResponsePermit, views::TransferView,
+    worker::get_stream_runtime,
 };
 
 const DEFAULT_WAIT_MS: u64 = 5000;
@@ -37,13 +51,15 @@ const MAX_PAGE_BYTES: usize = 4 << 20;
 const EVENT_PAGE_BYTES: usize = 256 << 10;
 const FORMATTING_TASK_COUNT: usize = 6;
 /// The most payload bytes that a reader fetches ahead of its consumer.
-const MAX_WINDOW_BYTES: usize = 24 << 20;
+const MAX_WINDOW_BYTES: usize = 96 << 20;
 /// The size of a transfer in a page, without its payload.
 const ITEM_BYTES: usize = 512;
 /// The size of a transfer's pacs.002 and camt.054.
 const DOCUMENT_BYTES: usize = 4096;
 const MAX_IDLE_READERS: usize = 8;
 const IDLE_READER_LIFETIME: Duration = Duration::from_secs(2);
+
+static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -52,6 +68,8 @@ pub(super) enum Direction {
     Both,
     Incoming,
     Outgoing,
+    /// The transfers of all members, without payloads, references or documents.
+    All,
 }
 
 #[derive(Clone, PartialEq, Deserialize, IntoParams)]
@@ -60,7 +78,7 @@ pub(super) enum Direction {
 pub(super) struct StreamQuery {
     /// A `next_cursor`, a height, or `latest`. The default is the first block.
     cursor: Option<String>,
-    /// Which of the member's transfers to return.
+    /// Which transfers to return.
     #[serde(default)]
     direction: Direction,
     /// Whether each transfer includes its payload.
@@ -105,10 +123,11 @@ struct StreamItem {
     #[serde(flatten)]
     references: BankReferences,
     /// Present if payloads were requested, unless `payload_error` is.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    payload_base64: Option<String>,
-    /// `bad_encoding` if the debtor encoded the payload wrongly, or `missing_key` if no key in the
-    /// key file decrypts it.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "serialize_payload")]
+    #[schema(value_type = Option<String>)]
+    payload_base64: Option<Bytes>,
+    /// `bad_encoding` if the debtor encoded the payload wrongly, `missing_key` if no key in the key file
+    /// decrypts it, or `contradicts_entry` if it is withheld because it describes another payment.
     #[serde(skip_serializing_if = "Option::is_none")]
     payload_error: Option<&'static str>,
     #[serde(flatten)]
@@ -121,9 +140,20 @@ struct PageReader {
     service: Arc<Service>,
     query: StreamQuery,
     stream: PaymentStream,
-    /// Read from `stream`, but not yet returned.
-    transfers: VecDeque<StreamedTransfer>,
+    /// Read from `stream`, and not yet in `transfers`.
+    page: VecDeque<StreamedTransfer>,
+    /// The checks of recent reservations, which their completions reuse.
+    reservations: RecentMap<PaymentKey, CheckedContent>,
+    /// Not yet returned.
+    transfers: VecDeque<QueuedTransfer>,
     cursor_status: CursorStatus,
+}
+
+struct QueuedTransfer {
+    entry: CertifiedEntry,
+    content: Option<TransferContent>,
+    /// Present if the transfer is answerable. The formatting threads check the others.
+    checked: Option<CheckedContent>,
 }
 
 /// What is known about the cursor from which an event stream starts.
@@ -227,13 +257,12 @@ pub(super) async fn stream_transfers(
         true => reader.format_start_event(),
         false => reader.format_cursor_event(),
     };
-    let jobs = stream::unfold((reader, permit), async |(mut reader, permit)| {
-        if reader.cursor_status == CursorStatus::Invalid {
-            return None;
-        }
-        Some((reader.read_events().await, (reader, permit)))
+    // Reading and writing then take two threads.
+    let ((sender, receiver), mut task) = (mpsc::channel(FORMATTING_TASK_COUNT), JoinSet::new());
+    task.spawn_on(reader.send_events(sender), get_stream_runtime().handle());
+    let pages = stream::unfold((receiver, task, permit), async |mut state| {
+        Some((state.0.recv().await?.await, state))
     });
-    let pages = jobs.map(tokio::task::spawn_blocking).buffered(FORMATTING_TASK_COUNT);
     let body = stream::once(ready(Ok(first_event))).chain(pages).take_until(shutdown);
     // nginx would otherwise hold events back until they fill its buffer.
     let headers = [("content-type", "text/event-stream"), ("x-accel-buffering", "no")];
@@ -242,6 +271,10 @@ pub(super) async fn stream_transfers(
 
 /// Returns the query's cursor, which must be in the ledger.
 async fn find_start(service: &Service, query: &StreamQuery) -> Result<Cursor, ApiError> {
+    if query.direction == Direction::All && query.needs_payloads() {
+        let message = "direction=all has no payloads, references or documents";
+        return Err(ApiError::from_invalid_request(message));
+    }
     let heights = service.settler.get_heights();
     if query.is_from_latest() {
         return Ok(Cursor { height: heights.read_header(0).await?.height + 1, position: 0 });
@@ -255,13 +288,22 @@ fn parse_partition<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Partiti
     String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
 }
 
+fn serialize_payload<S: Serializer>(
+    payload: &Option<Bytes>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    payload.as_ref().map(|bytes| BASE64.encode(bytes)).serialize(serializer)
+}
+
 impl StreamQuery {
     fn is_from_latest(&self) -> bool {
         self.cursor.as_deref() == Some("latest")
     }
 
     fn needs_payloads(&self) -> bool {
-        self.payloads || self.documents || self.references != Some(false)
+        self.payloads
+            || self.documents
+            || self.references.unwrap_or(self.direction != Direction::All)
     }
 
     /// Returns whether the stream of `member` returns `entry`.
@@ -277,13 +319,13 @@ impl StreamQuery {
 
     fn has_direction(&self, member: AccountId, entry: &Entry) -> bool {
         match self.direction {
-            Direction::Both => true,
+            Direction::Both | Direction::All => true,
             Direction::Incoming => entry.instruction.creditor == member,
             Direction::Outgoing => entry.debtor == member,
         }
     }
 
-    fn estimate_item_bytes(&self, transfer: &StreamedTransfer) -> usize {
+    fn estimate_item_bytes(&self, transfer: &QueuedTransfer) -> usize {
         let payload_bytes =
             transfer.entry.get_first_entry().get_entry().instruction.payload_length as usize;
         ITEM_BYTES
@@ -328,6 +370,9 @@ impl PageReader {
                 ..StreamOptions::default()
             })
             .with_partition(query.partition);
+        if query.direction == Direction::All {
+            stream = stream.with_all_members();
+        }
         let (filter, member) = (query.clone(), service.client.get_member());
         // A completion takes its content from its first entry, and an unreadable reservation is rejected.
         stream.set_filter(move |entry: &Entry| {
@@ -344,22 +389,57 @@ impl PageReader {
             service,
             query,
             stream,
+            page: VecDeque::new(),
+            reservations: RecentMap::new(PaymentStream::OPEN_PAYMENT_BYTES),
             transfers: VecDeque::new(),
             cursor_status: CursorStatus::Valid,
         }
     }
 
     fn format_cursor(&self) -> String {
-        let cursor = self.transfers.front().map(|first| first.entry.get_cursor());
-        format_ledger_reference(cursor.unwrap_or(self.stream.get_cursor()))
+        let first =
+            self.transfers.front().map(|x| &x.entry).or(self.page.front().map(|x| &x.entry));
+        format_ledger_reference(first.map_or(self.stream.get_cursor(), CertifiedEntry::get_cursor))
+    }
+
+    /// Moves the next page of the stream to `transfers`, and rejects the reservations whose payloads the
+    /// bank does not get.
+    async fn read_page(&mut self) -> Result<(), ReadError> {
+        if self.page.is_empty() {
+            self.page = self.stream.next_page().await?.into();
+        }
+        let (configuration, settler) = (self.service.get_configuration(), &self.service.settler);
+        let submission = settler.begin_submission();
+        while let Some(StreamedTransfer { entry, payload, reference }) = self.page.front().cloned()
+        {
+            let content = payload.map(|payload| TransferContent { payload, reference });
+            let key = entry.get_payment_key();
+            let checked = match content.as_ref().filter(|_| is_answerable(&configuration, &entry)) {
+                Some(_) if let Some(checked) = self.reservations.remove_value(&key) => {
+                    Some(checked)
+                }
+                Some(content) => Some(
+                    (check_content(&submission, &entry, content).await)
+                        .map_err(|_| self.service.build_registration_error())?,
+                ),
+                None => None,
+            };
+            settler.handle_streamed_entry(&entry, checked.as_ref());
+            self.page.pop_front();
+            if let Some(checked) = checked.as_ref().filter(|_| !entry.get_outcome().is_final()) {
+                let size_bytes = PaymentStream::estimate_bytes(&entry);
+                drop(self.reservations.insert_value(key, checked.clone(), size_bytes));
+            }
+            if self.query.open || entry.get_outcome().is_final() {
+                self.transfers.push_back(QueuedTransfer { entry, content, checked });
+            }
+        }
+        Ok(())
     }
 
     /// Returns the next transfers that fit in `max_bytes`, or none after the query's `wait_ms`. Reads
     /// at least once, so that even a short wait makes progress.
-    async fn read_transfers(
-        &mut self,
-        max_bytes: usize,
-    ) -> Result<Vec<StreamedTransfer>, ReadError> {
+    async fn read_transfers(&mut self, max_bytes: usize) -> Result<Vec<QueuedTransfer>, ReadError> {
         if self.cursor_status != CursorStatus::Valid {
             self.service.settler.get_heights().check_cursor(self.stream.get_cursor()).await?;
             self.cursor_status = CursorStatus::Valid;
@@ -367,21 +447,27 @@ impl PageReader {
         let wait_ms = self.query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS);
         let deadline = Instant::now() + Duration::from_millis(wait_ms);
         while self.transfers.is_empty() {
-            let mut page = self.stream.next_page().await?;
-            self.service.settler.handle_streamed_transfers(&page);
-            page.retain(|transfer| self.query.open || transfer.entry.get_outcome().is_final());
-            self.transfers = page.into();
+            self.read_page().await?;
             if Instant::now() >= deadline || self.service.shutdown.is_cancelled() {
                 break;
             }
         }
         let mut page_bytes = 0;
-        let is_fitting = |transfer: &&StreamedTransfer| {
+        let is_fitting = |transfer: &&QueuedTransfer| {
             page_bytes += self.query.estimate_item_bytes(transfer);
             page_bytes <= max_bytes
         };
         let count = self.transfers.iter().take_while(is_fitting).count();
         Ok(self.transfers.drain(..count).collect())
+    }
+
+    /// Sends the task that formats each page, while `sender` has room.
+    async fn send_events(mut self, sender: mpsc::Sender<JoinHandle<Vec<u8>>>) {
+        while self.cursor_status != CursorStatus::Invalid
+            && let Ok(slot) = sender.reserve().await
+        {
+            slot.send(spawn_blocking(self.read_events().await));
+        }
     }
 
     /// Returns the job that formats the next events. A failed read becomes a comment, and the next
@@ -410,11 +496,8 @@ impl PageReader {
                 transfers.iter().map(|x| query.estimate_item_bytes(x)).sum::<usize>() * 3 / 2,
             );
             for transfer in transfers {
-                let item = StreamItem::new((&configuration, member), &query, transfer);
-                write!(output, "id: {}\ndata: ", item.next_cursor)
-                    .expect("writing to a Vec cannot fail");
-                serde_json::to_writer(&mut output, &item).expect("an item has only string keys");
-                output.extend(b"\n\n");
+                StreamItem::new((&configuration, member), &query, transfer)
+                    .write_event(&mut output);
             }
             output
         }
@@ -434,27 +517,43 @@ impl PageReader {
 }
 
 impl StreamItem {
+    /// Appends the item as an event. Base64 needs no escapes, so the payload bypasses the serializer.
+    fn write_event(mut self, output: &mut Vec<u8>) {
+        let payload = self.payload_base64.take();
+        for part in ["id: ", &self.next_cursor, "\ndata: "] {
+            output.extend_from_slice(part.as_bytes());
+        }
+        serde_json::to_writer(&mut *output, &self).expect("an item has only string keys");
+        if let Some(payload) = payload {
+            output.pop();
+            output.extend_from_slice(br#","payload_base64":""#);
+            let start = output.len();
+            output.resize(start + payload.len().div_ceil(3) * 4, 0);
+            BASE64.encode_slice(payload, &mut output[start..]).expect("the length is exact");
+            output.extend_from_slice(br#""}"#);
+        }
+        output.extend_from_slice(b"\n\n");
+    }
+
     fn new(
         (configuration, member): (&Configuration, AccountId),
         query: &StreamQuery,
-        transfer: StreamedTransfer,
+        QueuedTransfer { ref entry, content, checked }: QueuedTransfer,
     ) -> Self {
-        let StreamedTransfer { ref entry, payload, reference } = transfer;
-        let content = payload.map(|payload| TransferContent { payload, reference });
-        let references = (content.as_ref().filter(|_| query.references != Some(false)))
-            .map(|content| extract_references(entry, content));
-        let documents = (content.as_ref().filter(|_| query.documents))
-            .map(|content| Documents::new((configuration, member), entry, content));
+        let checked =
+            checked.or_else(|| Some(CheckedContent::new(configuration, entry, &content?)));
+        let documents = (checked.as_ref().filter(|_| query.documents))
+            .map(|checked| Documents::new((configuration, member), entry, &checked.references));
         let is_repeated =
             query.open && matches!(entry.get_entry().instruction.kind, Kind::Completion { .. });
-        let payload = content
-            .filter(|_| query.payloads && !is_repeated)
-            .map(|content| content.payload.into_result());
-        let (payload_base64, payload_error) = match payload {
-            Some(Ok(bytes)) => (Some(BASE64_STANDARD.encode(bytes)), None),
-            Some(Err(error)) => (None, Some(error.code)),
-            None => (None, None),
+        let payload = checked.as_ref().filter(|_| query.payloads && !is_repeated);
+        let (payload_base64, error) = match payload.map(|checked| &checked.payload) {
+            Some(Ok(bytes)) => (Some(bytes.clone()), None),
+            Some(Err(error)) => (None, Some(*error)),
+            None => (None, checked.as_ref().and_then(CheckedContent::get_contradiction)),
         };
+        let payload_error = error.map(|error| error.get_code());
+        let references = checked.filter(|_| query.references != Some(false)).map(|x| x.references);
         Self {
             transfer: TransferView::new(configuration, entry),
             references: references.unwrap_or_default(),

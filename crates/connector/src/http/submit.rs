@@ -96,7 +96,7 @@ pub(super) fn select_status_code(result: &TransferResult) -> StatusCode {
         }
         TransferResult::Certified(_) => StatusCode::UNPROCESSABLE_ENTITY,
         TransferResult::Open(_) => StatusCode::ACCEPTED,
-        TransferResult::Conflict(_) => StatusCode::CONFLICT,
+        TransferResult::Conflict(_) | TransferResult::Unverified(_) => StatusCode::CONFLICT,
         TransferResult::NoCreditorKey => StatusCode::LOCKED,
         TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
     }
@@ -182,7 +182,7 @@ pub(super) async fn resolve_transfer(
     let status = match result {
         TransferResult::Certified(_) => StatusCode::OK,
         TransferResult::Open(_) => StatusCode::ACCEPTED,
-        TransferResult::Conflict(_) => StatusCode::CONFLICT,
+        TransferResult::Conflict(_) | TransferResult::Unverified(_) => StatusCode::CONFLICT,
         TransferResult::NoCreditorKey | TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
     };
     Ok((status, Json(ResultView::new(&service.client, id, &result, false, query.receipt))))
@@ -221,6 +221,7 @@ async fn settle_request(
     let settlement = run_uncancelable(permits, async move {
         let terms = Terms { wait, ..Terms::default() };
         let submission = service.settler.begin_submission().with_terms(terms);
+        let submission = submission.with_refusal(checked.as_ref().is_ok_and(|x| x.len() == 1));
         let checked = submission.confirm_check((configuration, checked), check, Result::is_err);
         let results = match checked.await {
             Ok(transfers) => {
@@ -240,6 +241,7 @@ async fn settle_request(
             }
             Err(error) => return Err(ApiError::from_invalid_request(error.message)),
         };
+        service.admission.check_refusal(&submission)?;
         let first_id = results.first().map(|(id, _)| id.to_string());
         let statuses = results.iter().map(|(_, item)| (get_status(item), is_already_settled(item)));
         record.record_statuses(first_id.unwrap_or_default(), statuses);

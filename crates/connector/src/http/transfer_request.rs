@@ -4,10 +4,12 @@ use std::{borrow::Cow, collections::HashMap};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use pelham_client::Transfer;
-use pelham_iso20022::{Payment, Reason};
-use pelham_payments::{Priority, SettlementMode, Terms, settlement::build_transfer};
+use pelham_iso20022::{Parties, Payment, Reason};
+use pelham_payments::{
+    Priority, SettlementMode, Terms, message::get_routing, settlement::build_transfer,
+};
 use pelham_types::{
-    AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId,
+    AccountId, Configuration, TransferId,
     input::{Notation, parse_deadline, parse_transfer_id},
 };
 use serde::Deserialize;
@@ -24,9 +26,12 @@ pub(super) struct TransferRequest<'a> {
     /// A UUID or any other unique reference. Use the same one for every retry.
     #[schema(example = "INV-2027-001", min_length = 1, max_length = 140)]
     pub id: String,
-    /// A BIC, a clearing id or a member index.
+    /// A BIC, a clearing id or a member index, or an identifier in the directory.
     #[schema(value_type = String, example = "BKABZZ00")]
     pub creditor: MemberName,
+    /// An indirect participant for which the connector's member settles.
+    #[schema(value_type = Option<String>)]
+    pub debtor: Option<MemberName>,
     /// Major units as a decimal string. A JSON number is refused.
     #[schema(example = "125.50", pattern = r"^[0-9]+(\.[0-9]+)?$")]
     pub amount: String,
@@ -110,13 +115,15 @@ impl TransferRequest<'_> {
     ) -> Result<Transfer, RequestError> {
         let id = parse_transfer_id(&self.id).map_err(|error| error.to_string())?;
         let build_unresolved = |message| RequestError { message, unresolved_ids: Some(vec![id]) };
-        let creditor =
-            self.creditor.find_member(configuration, "creditor").map_err(build_unresolved)?;
+        let (routing, debtor_name) =
+            (get_routing(configuration), self.debtor.as_ref().map(|x| &*x.0));
+        let parties = Parties::parse(routing, debtor, debtor_name, &self.creditor.0)
+            .map_err(build_unresolved)?;
         let payment = Payment::parse(
             configuration,
             id,
             debtor,
-            creditor,
+            parties.creditor,
             &self.currency,
             &self.amount,
             Notation::Plain,
@@ -125,14 +132,11 @@ impl TransferRequest<'_> {
             Reason::UnknownCurrency => build_unresolved(rejection.detail),
             _ => rejection.detail.into(),
         })?;
+        parties.check_limit(payment.currency, payment.amount).map_err(build_unresolved)?;
         let payload_base64 = self.payload_base64.as_ref().map_or("", |text| &text.0);
         let payload = (BASE64_STANDARD.decode(payload_base64))
             .map_err(|error| format!("payload_base64 is not standard Base64: {error}"))?;
-        if payload.len() > MAX_PAYLOAD_BYTES {
-            return Err(
-                format!("the payload has {} bytes; the limit is 65536", payload.len()).into()
-            );
-        }
+        let payload = parties.encode_payload(payload, Default::default())?;
         let deadline_ms = self
             .deadline
             .as_deref()
@@ -141,9 +145,9 @@ impl TransferRequest<'_> {
             .map_err(|error| error.to_string())?;
         let Self { mode, priority, timeout_ms, .. } = *self;
         let terms = Terms { mode, priority, timeout_ms, wait: None }.check_options(false)?;
-        Ok(terms.apply_to(
-            build_transfer(payment, payload.into(), deadline_ms).with_reference(&self.id),
-        ))
+        let mut transfer = build_transfer(payment, payload.into(), deadline_ms);
+        transfer.has_indirect_creditor = parties.has_indirect_creditor();
+        Ok(terms.apply_to(transfer.with_reference(&self.id)))
     }
 }
 

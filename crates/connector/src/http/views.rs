@@ -57,7 +57,7 @@ pub(super) struct ResultView {
     /// The transfer id: the request's id if that is a UUID, and otherwise derived from it.
     #[schema(value_type = uuid::Uuid)]
     id: TransferId,
-    /// `settled`, `reserved`, `queued`, a rejection such as `insufficient_funds`, `conflict`, or `unknown`.
+    /// `settled`, `reserved`, `queued`, a rejection such as `insufficient_funds`, `conflict`, `unverified` or `unknown`.
     #[schema(example = "settled")]
     outcome: &'static str,
     /// Whether an earlier request settled the transfer, so that this one moved no money.

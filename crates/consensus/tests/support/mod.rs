@@ -29,12 +29,8 @@ pub static TIMEOUTS: LazyLock<TimingPolicy> = LazyLock::new(|| TimingPolicy {
 pub struct AvailableBatches(pub BTreeMap<BatchName, Digest>);
 
 impl BatchView for AvailableBatches {
-    fn list_proposable(&self, _: Round, _: MemberSet) -> Vec<BatchId> {
+    fn list_proposable(&self, _: Round) -> Vec<BatchId> {
         self.0.iter().map(|(&name, &digest)| BatchId { name, digest }).collect()
-    }
-
-    fn list_speculative(&self, round: Round, unresponsive: MemberSet) -> Vec<BatchId> {
-        self.list_proposable(round, unresponsive)
     }
 
     fn resolve_batches(&self, block: &pelham_types::Block) -> Option<Vec<BatchId>> {
@@ -53,6 +49,7 @@ pub struct Scenario {
     pub batches: AvailableBatches,
     pub log: Vec<Record>,
     pub now_us: u64,
+    pub is_awaiting_acks: bool,
     pub vote_delay_us: u64,
     pub has_unsynced_batches: bool,
     pub is_late: bool,
@@ -88,6 +85,7 @@ impl Scenario {
             batches,
             log,
             now_us: 0,
+            is_awaiting_acks: false,
             vote_delay_us: 0,
             has_unsynced_batches: false,
             is_late: false,
@@ -165,10 +163,11 @@ impl Scenario {
             now_us: self.now_us,
             batches: &self.batches,
             reachable: self.peers.iter().copied().collect::<MemberSet>(),
-            unresponsive: MemberSet::default(),
+            is_awaiting_acks: self.is_awaiting_acks,
             vote_delay_us: self.vote_delay_us,
             has_unsynced_batches: self.has_unsynced_batches,
             is_late: self.is_late,
+            has_returned: false,
         });
         self.log.extend(step.records);
         let mut sent = Sent::default();

@@ -10,6 +10,10 @@ pub(super) const SYMBOL_BYTES: usize = 2;
 const BLOCK_SYMBOL_COUNT: usize = 32;
 const BLOCK_BYTES: usize = BLOCK_SYMBOL_COUNT * SYMBOL_BYTES;
 
+/// The rows that are transposed together, in the cache. A whole column would write all data once for
+/// each shard.
+const TILE_ROWS: usize = 128;
+
 /// The low bytes of 32 symbols, followed by their high bytes.
 pub(super) type Block = [u8; BLOCK_BYTES];
 
@@ -67,17 +71,23 @@ impl Coding {
         }
     }
 
-    /// Copies data shard `index` into `data`, whose length is a multiple of the shard's.
-    pub(super) fn copy_from_shard(self, shard: &[u8], index: usize, data: &mut [u8]) {
-        let shard_count = data.len() / shard.len();
-        match self {
-            Self::Contiguous => data[index * shard.len()..][..shard.len()].copy_from_slice(shard),
-            Self::Interleaved => {
-                let targets = data.as_chunks_mut::<SYMBOL_BYTES>().0[index..].iter_mut();
-                let pairs = targets.step_by(shard_count).zip(shard.as_chunks().0);
-                pairs.for_each(|(target, source)| *target = *source);
-            }
+    /// Returns the data, with its padding, that the data `shards` hold.
+    pub(super) fn join_shards(self, shards: &[&[u8]]) -> Vec<u8> {
+        if self == Self::Contiguous {
+            return shards.concat();
         }
+        let (shard_count, shard_length) = (shards.len(), shards[0].len());
+        let mut data = Vec::with_capacity(shard_count * shard_length);
+        let mut tile = vec![[0; SYMBOL_BYTES]; shard_count * TILE_ROWS];
+        for start in (0..shard_length).step_by(TILE_ROWS * SYMBOL_BYTES) {
+            let end = shard_length.min(start + TILE_ROWS * SYMBOL_BYTES);
+            for (index, shard) in shards.iter().enumerate() {
+                let pairs = tile.chunks_exact_mut(shard_count).zip(shard[start..end].as_chunks().0);
+                pairs.for_each(|(row, symbol)| row[index] = *symbol);
+            }
+            data.extend_from_slice(&tile.as_flattened()[..shard_count * (end - start)]);
+        }
+        data
     }
 
     /// Replaces `blocks` with the symbols of `shard`, padded with zero symbols.

@@ -52,22 +52,29 @@ impl Interpolator {
         interpolator
     }
 
-    /// Returns the data shard `data_index`, which is not among the known `shards`.
-    pub fn recover_shard(&self, data_index: usize, shards: &[Vec<Block>]) -> Vec<Block> {
+    /// Returns the argument of [`Self::recover_shard`] for the data shard `data_index`, which is not known.
+    pub fn compute_factors(&self, data_index: usize) -> Vec<u16> {
         let point = self.first_data_point + data_index;
-        let mut sum = vec![[0; size_of::<Block>()]; shards[0].len()];
-        // Horner's rule: `sum` is kept divided by the coefficient of the last shard added.
-        let mut previous_divisor = None;
-        for (&(source_point, weight), shard) in self.sources.iter().zip(shards) {
-            let divisor = (weight + get_logarithm(point ^ source_point)) % GROUP_ORDER;
-            if let Some(previous_divisor) = previous_divisor.replace(divisor) {
-                self.engine.mul(&mut sum, subtract_logarithms(divisor, previous_divisor));
-            }
-            utils::xor(&mut sum, shard);
+        let get_divisor = |&(source_point, weight): &(usize, u32)| {
+            (weight + get_logarithm(point ^ source_point)) % GROUP_ORDER
+        };
+        let divisors = self.sources.iter().map(get_divisor);
+        let next_divisors = divisors.clone().skip(1).chain([self.compute_weight(point)]);
+        next_divisors
+            .zip(divisors)
+            .map(|(next, divisor)| subtract_logarithms(next, divisor))
+            .collect()
+    }
+
+    /// Sets `sum` to the data shard that `factors` belong to, from the known `shards`.
+    pub fn recover_shard(&self, factors: &[u16], shards: &[Vec<Block>], sum: &mut Vec<Block>) {
+        sum.clear();
+        sum.resize(shards[0].len(), [0; size_of::<Block>()]);
+        // Horner's rule: `sum` is kept divided by the coefficient of the next shard.
+        for (&factor, shard) in factors.iter().zip(shards) {
+            utils::xor(sum, shard);
+            self.engine.mul(sum, factor);
         }
-        let factor = subtract_logarithms(self.compute_weight(point), previous_divisor.unwrap_or(0));
-        self.engine.mul(&mut sum, factor);
-        sum
     }
 
     /// Returns the logarithm of the product of `point`'s differences from the other known points.

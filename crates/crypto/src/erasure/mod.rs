@@ -33,7 +33,7 @@ use crate::{
 };
 
 const MAX_CHUNK_COUNT: usize = 1024;
-/// The bytes of each shard that are encoded together, so that the encoder's buffer stays in the cache.
+/// The bytes of each shard that are coded together, so that the buffers stay in the cache.
 const STRIPE_BYTES: usize = 1024;
 
 /// One chunk and the proof of its index under the root.
@@ -253,22 +253,25 @@ impl ErasureCode {
             return shards[0].1.to_vec();
         }
         let indexes: Vec<_> = shards.iter().map(|(index, _)| usize::from(*index)).collect();
-        let mut blocks = vec![Vec::new(); data_count];
-        shards.iter().zip(&mut blocks).for_each(|((_, shard), x)| coding.pack_blocks(shard, x));
         let interpolator = Interpolator::new(&indexes, self.total_chunk_count - data_count);
-        let (mut data, mut recovered) = (vec![0; data_count * shard_length], vec![0; shard_length]);
-        for data_index in 0..data_count {
-            let shard = match indexes.iter().position(|&index| index == data_index) {
-                Some(position) => shards[position].1,
-                None => {
-                    let blocks = interpolator.recover_shard(data_index, &blocks);
-                    coding.unpack_blocks(&blocks, &mut recovered);
-                    &recovered
-                }
-            };
-            coding.copy_from_shard(shard, data_index, &mut data);
+        let find_shard =
+            |data_index| Some(shards[indexes.iter().position(|&x| x == data_index)?].1);
+        let missing = (0..data_count).filter(|&data_index| find_shard(data_index).is_none());
+        let mut recovered = BTreeMap::from_iter(missing.map(|x| (x, vec![0; shard_length])));
+        let factors = Vec::from_iter(recovered.keys().map(|&x| interpolator.compute_factors(x)));
+        let (mut blocks, mut sum) = (vec![Vec::new(); data_count], Vec::new());
+        for start in (0..shard_length).step_by(STRIPE_BYTES) {
+            let stripe = start..shard_length.min(start + STRIPE_BYTES);
+            for ((_, shard), blocks) in shards.iter().zip(&mut blocks) {
+                coding.pack_blocks(&shard[stripe.clone()], blocks);
+            }
+            for (shard, factors) in recovered.values_mut().zip(&factors) {
+                interpolator.recover_shard(factors, &blocks, &mut sum);
+                coding.unpack_blocks(&sum, &mut shard[stripe.clone()]);
+            }
         }
-        data
+        let get_shard = |index| find_shard(index).unwrap_or_else(|| &recovered[&index]);
+        coding.join_shards(&Vec::from_iter((0..data_count).map(get_shard)))
     }
 }
 

@@ -49,9 +49,18 @@ pub fn hash_leaves(leaves: &[u8], leaf_length: usize) -> Vec<Digest> {
 
 /// Returns [`hash_leaf`] of each of `leaves`, which may have any lengths.
 pub(super) fn hash_each_leaf<'a>(leaves: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
-    hash_items(Some(LEAF_KEY), leaves, |leaf, buffer| {
-        let end = buffer.len() + get_padded_length(leaf.len());
-        buffer.extend_from_slice(leaf);
+    hash_appended_leaves(leaves, |leaf, buffer| buffer.extend_from_slice(leaf))
+}
+
+/// Returns [`hash_leaf`] of what `append_leaf` appends for each of `items`, using SIMD across leaves.
+pub fn hash_appended_leaves<Item>(
+    items: impl Iterator<Item = Item>,
+    append_leaf: impl Fn(Item, &mut Vec<u8>),
+) -> Vec<Digest> {
+    hash_items(Some(LEAF_KEY), items, |item, buffer| {
+        let start = buffer.len();
+        append_leaf(item, buffer);
+        let end = start + get_padded_length(buffer.len() - start);
         buffer.push(PADDING_MARKER);
         buffer.resize(end, 0);
     })

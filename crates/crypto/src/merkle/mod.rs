@@ -5,6 +5,7 @@
 //! the leaves. The top node of an empty tree is [`Digest::ZERO`].
 
 mod hashing;
+mod sparse;
 mod subtrees;
 
 use std::ops::Range;
@@ -13,9 +14,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::hashing::{get_padded_length, hash_spaced_leaves};
+pub use self::hashing::{hash_appended_leaves, hash_leaf, hash_leaves};
 use self::hashing::{hash_each_leaf, hash_level, hash_root};
-pub use self::hashing::{hash_leaf, hash_leaves};
-pub use self::subtrees::{compute_top_node, join_top_nodes};
+pub use self::sparse::SparseTree;
+pub use self::subtrees::{compute_top_node, compute_top_nodes, join_top_nodes};
 use crate::Digest;
 
 /// A tree that holds every node.
@@ -37,6 +39,11 @@ impl MerkleTree {
     /// Returns the number of leaves.
     pub fn get_leaf_count(&self) -> usize {
         self.0.leaf_count
+    }
+
+    /// Returns all nodes, for [`SparseTree::prove_leaves`].
+    pub fn get_nodes(&self) -> &PartialTree {
+        &self.0
     }
 
     /// Returns the proof for the leaves in `range`.

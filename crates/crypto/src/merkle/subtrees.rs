@@ -11,6 +11,12 @@ pub fn compute_top_node(mut nodes: Vec<Digest>) -> Digest {
     nodes.first().copied().unwrap_or(Digest::ZERO)
 }
 
+/// Returns [`compute_top_node`] of each `width` of `nodes`, which share SIMD calls. `width` is a
+/// power of two, and only the last group may have fewer.
+pub fn compute_top_nodes(nodes: Vec<Digest>, width: usize) -> Vec<Digest> {
+    (0..width.ilog2()).fold(nodes, |nodes, _| hash_level(&nodes))
+}
+
 /// Returns the root of `leaf_count` leaves. Each of `top_nodes` but the last covers the same power
 /// of two of them.
 pub fn join_top_nodes(top_nodes: Vec<Digest>, leaf_count: usize) -> Digest {

@@ -6,7 +6,7 @@
 //!
 //! The keys form a square matrix `M`, padded by repeating the last key. The prover commits to a
 //! one-hot row selector and a one-hot column selector, and shows that the selected key and the tag
-//! share one secret. `docs/cryptography.md` maps the names in this module to the paper's symbols.
+//! share one secret. `docs/internals/cryptography.md` maps the names in this module to the paper's symbols.
 
 mod hash_stream;
 mod keys;
@@ -16,6 +16,7 @@ mod transcript;
 mod verifier;
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -67,6 +68,8 @@ pub struct Ring {
     base: usize,
     /// One commitment generator for each row, then one for each column.
     generators: Vec<Point>,
+    /// See [`Self::get_key_differences`].
+    key_differences: OnceLock<Vec<Point>>,
     seed: Digest,
     /// Holds the keys and the seed. The transcript of every ticket continues from it.
     transcript: Transcript,
@@ -103,6 +106,7 @@ impl Ring {
             public_keys: points,
             base,
             generators: (0..2 * base).map(|_| stream.read_point().into()).collect(),
+            key_differences: OnceLock::new(),
             seed: *seed,
             transcript: transcript.append_message("seed", &seed.0),
         })
@@ -163,6 +167,19 @@ impl Ring {
     /// Returns the index of the key in a cell of the padded matrix.
     fn get_key_index(&self, row: usize, column: usize) -> usize {
         (row * self.base + column).min(self.public_keys.len() - 1)
+    }
+
+    /// Returns `M[row][column] - M[row][0] - M[0][column] + M[0][0]` for each row and column above 0.
+    /// If the row factors and the column factors each sum to zero, these take the place of the keys.
+    fn get_key_differences(&self) -> &[Point] {
+        let get_key = |row, column| self.public_keys[self.get_key_index(row, column)].decoded;
+        let compute_row = |row| {
+            let first_difference = get_key(row, 0) - get_key(0, 0);
+            (1..self.base).map(move |column| {
+                Point::from(get_key(row, column) - get_key(0, column) - first_difference)
+            })
+        };
+        self.key_differences.get_or_init(|| (1..self.base).flat_map(compute_row).collect())
     }
 
     /// Returns the coefficient of each key in the sum of `row_factor * column_factor * M[row][column]`.

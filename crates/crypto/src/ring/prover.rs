@@ -5,6 +5,7 @@
 use std::iter::zip;
 
 use curve25519_dalek::Scalar;
+use curve25519_dalek::ristretto::CompressedRistretto;
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
@@ -53,13 +54,19 @@ impl Prover {
     }
 
     pub fn commit(&self, ring: &Ring, statement: &Statement) -> Commitments {
-        let [a, b, c, d] = self.list_selector_terms(ring);
+        let [a, b, c_minus_a, d] = self.list_selector_terms(ring);
         let [x0, x1] = self.list_key_terms(ring);
         let decoded = decode_point(&statement.tag.0).expect("the own tag is a valid point");
         let tag = Point { encoded: statement.tag.0, decoded };
         let [y0, y1] = [4, 5].map(|index| Zeroizing::new([(self.blindings[index], tag)]));
-        let points = sum_secret_products(&[&a, &b, &c, &d, &x0, &x1, &*y0, &*y1]);
-        Commitments(points.and_then(|points| points.try_into().ok()).expect("all points are valid"))
+        let points = sum_secret_products(&[&a, &b, &c_minus_a, &d, &x0, &x1, &*y0, &*y1]);
+        let mut commitments =
+            Commitments(points.and_then(|points| points.try_into().ok()).expect("valid points"));
+        // `A` and `C` are public, so their difference is too.
+        let [a, _, c, ..] = &mut commitments.0;
+        let decode = |point| CompressedRistretto(point).decompress().expect("a sum is valid");
+        *c = (decode(*a) + decode(*c)).compress().0;
+        commitments
     }
 
     pub fn respond(self, challenge: Scalar) -> Responses {
@@ -75,19 +82,22 @@ impl Prover {
         }
     }
 
-    /// Returns the terms of `A, B, C, D`, which commit to `a`, `sigma`, `a (1 - 2 sigma)` and `-a^2`.
+    /// Returns the terms of `A, B, C - A, D`, which commit to `a`, `sigma`, `-2 a sigma` and `-a^2`.
     fn list_selector_terms(&self, ring: &Ring) -> [Terms; 4] {
         let [a_blinding, b_blinding, c_blinding, d_blinding, ..] = &self.blindings;
         let generators = || ring.generators.iter().copied();
         let own_generators =
             zip(self.selectors.chunks(ring.base), ring.generators.chunks(ring.base))
                 .map(|(selector, generators)| select_point(selector, |index| generators[index]));
-        let signed_masks = zip(&self.masks, &self.selectors)
-            .map(|(mask, &bit)| Scalar::conditional_select(mask, &-mask, Choice::from(bit)));
+        let select_mask = |(selector, masks): (&[u8], &[Scalar])| -> Scalar {
+            zip(selector, masks).map(|(&bit, mask)| Scalar::from(bit) * mask).sum()
+        };
+        let own_masks = zip(self.selectors.chunks(ring.base), self.masks.chunks(ring.base));
+        let own_factors = own_masks.map(select_mask).map(|mask| -(mask + mask));
         [
             list_terms(self.masks.iter().copied(), generators(), a_blinding),
-            list_terms([Scalar::ONE; 2].into_iter(), own_generators, b_blinding),
-            list_terms(signed_masks, generators(), c_blinding),
+            list_terms([Scalar::ONE; 2].into_iter(), own_generators.clone(), b_blinding),
+            list_terms(own_factors, own_generators, &(c_blinding - a_blinding)),
             list_terms(self.masks.iter().map(|mask| -(mask * mask)), generators(), d_blinding),
         ]
     }
@@ -104,9 +114,11 @@ impl Prover {
             (0..ring.base).map(|row| select_point(column_selector, |column| get_key(row, column)));
         let own_row =
             (0..ring.base).map(|column| select_point(row_selector, |row| get_key(row, column)));
-        let coefficients = Zeroizing::new(ring.compute_key_coefficients(&self.masks));
+        let (row_masks, column_masks) = self.masks.split_at(ring.base);
+        let coefficients = (row_masks[1..].iter())
+            .flat_map(|row_mask| column_masks[1..].iter().map(move |mask| row_mask * mask));
         [
-            list_terms(coefficients.iter().copied(), ring.public_keys.iter().copied(), x0_blinding),
+            list_terms(coefficients, ring.get_key_differences().iter().copied(), x0_blinding),
             list_terms(self.masks.iter().copied(), own_column.chain(own_row), x1_blinding),
         ]
     }

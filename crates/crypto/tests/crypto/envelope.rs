@@ -119,7 +119,7 @@ fn a_peer_key_of_small_order_is_refused() {
     assert!(PairwiseKey::derive(&NETWORK_ID, &own_key, &PublicKey([0; 32])).is_err());
 }
 
-/// The expected bytes were computed from `docs/privacy.md` with libsodium, OpenSSL and `blake3`.
+/// The expected bytes were computed from `docs/internals/cryptography.md` with libsodium, OpenSSL and `blake3`.
 #[test]
 fn the_stored_format_is_fixed() {
     let (envelope, _) = seal_payload(b"invoice 4711", true);

@@ -1,6 +1,6 @@
 //! Merkle trees against a direct implementation of their specification.
 
-use pelham_crypto::merkle::{MerkleTree, PartialTree, hash_leaf, hash_leaves};
+use pelham_crypto::merkle::{MerkleTree, PartialTree, SparseTree, hash_leaf, hash_leaves};
 use pelham_crypto::{Digest, hash_value};
 
 fn hash_keyed(role: &str, parts: &[&[u8]]) -> Digest {
@@ -80,5 +80,40 @@ fn proof_is_bound_to_count_index_leaves_and_siblings() {
         let mut proof = proof.clone();
         proof.siblings.resize(sibling_count, Digest::ZERO);
         assert_eq!(proof.compute_root(13, 3, &leaves[3..6]), None);
+    }
+}
+
+#[test]
+fn sparse_proof_of_every_subset_gives_each_leaf_its_path_and_resists_every_change() {
+    for (count, subset) in (1..=9_u32).flat_map(|count| (1..1 << count).map(move |x| (count, x))) {
+        let all_leaves = create_leaves(count as usize);
+        let tree = MerkleTree::new(all_leaves.clone());
+        let indexes = Vec::from_iter((0..count).filter(|index| subset >> index & 1 == 1));
+        let leaves = Vec::from_iter(indexes.iter().map(|&index| all_leaves[index as usize]));
+        let proof = SparseTree::prove_leaves(&indexes, |_| tree.get_nodes());
+        let sparse = SparseTree::new(&proof, count, &indexes, leaves.clone()).unwrap();
+        assert_eq!(sparse.get_root(), tree.get_root());
+        let is_valid = |proof: &_, count, indexes: &[u32], leaves: &[Digest]| {
+            SparseTree::new(proof, count, indexes, leaves.to_vec())
+                .is_some_and(|sparse| sparse.get_root() == tree.get_root())
+        };
+        for (offset, &index) in indexes.iter().enumerate() {
+            let path = tree.prove_range(index as usize..index as usize + 1);
+            assert_eq!(sparse.prove_leaf(index), Some(path));
+            for other_index in (0..=count).filter(|other| *other != index) {
+                let mut moved = indexes.clone();
+                moved[offset] = other_index;
+                assert!(!is_valid(&proof, count, &moved, &leaves));
+            }
+            let mut changed = leaves.clone();
+            changed[offset] = Digest::ZERO;
+            assert!(!is_valid(&proof, count, &indexes, &changed));
+        }
+        let mut longer = proof.clone();
+        longer.siblings.push(Digest::ZERO);
+        assert!(!is_valid(&longer, count, &indexes, &leaves));
+        assert!(!is_valid(&proof, count + 1, &indexes, &leaves));
+        assert!(!is_valid(&proof, count, &indexes, &leaves[1..]));
+        assert!(!is_valid(&proof, count, &[], &[]));
     }
 }

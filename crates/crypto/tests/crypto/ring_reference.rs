@@ -2,7 +2,7 @@
 //!
 //! The reference follows figures 1 and 2 of Noether and Goodell, "Triptych: logarithmic-sized
 //! linkable ring signatures with applications", with `m = 2` and without any simplification. Its
-//! transcript and generators follow `docs/cryptography.md`. Its prover accepts invalid witnesses.
+//! transcript and generators follow `docs/internals/cryptography.md`. Its prover accepts invalid witnesses.
 
 use std::iter::zip;
 

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_types::{CertifiedHeader, HashedBatch, Height};
+use pelham_types::{CertifiedHeader, HashedBatch, Height, client_protocol::OBSERVER};
 
 use super::{AuditError, require, source::Source};
 use crate::{
     ResponseBudget,
     batch_record::{RecordedBatch, read_batches},
     executed_block::iter_bundles,
-    history::{BlockRecord, BlockSummary},
+    history::{BlockRecord, BlockSummary, Source as HeightSource},
     repair::are_chunks_valid,
     replay::get_index_id,
 };
@@ -39,14 +39,13 @@ pub struct Holdings {
 impl VerifiedHeight {
     pub fn read(source: &Source, height: Height) -> Result<Self, AuditError> {
         let Source { network, history, .. } = source;
-        let summary = history.read_summary(height)?;
-        let record = history.read_record(&summary)?;
+        let (summary, record) = history.verify_record(height)?;
         require(record.to_full_block().is_consistent(), height, "the block lists other batches")?;
-        if let Some(last_position) = summary.header.entry_count.checked_sub(1) {
-            history.read_entry_groups(&summary, 0..=last_position)?;
-        }
-        let (holdings, is_copy) =
-            (Holdings::default(), history.restored.locate_height(height)?.is_some());
+        let is_copy = match summary.source {
+            HeightSource::Copy => height > history.get_base_height(),
+            other_source => other_source == HeightSource::LegacyCopy,
+        };
+        let holdings = Holdings::default();
         let fetched = history.fetched_certificates.read_certificate(height);
         let fetched =
             fetched.and_then(|(found, certificate)| (found == height).then_some(certificate));
@@ -66,16 +65,16 @@ impl VerifiedHeight {
             pelham_crypto::signature::verify_batch,
         );
         require(is_signed, height, "a bundle's signature is invalid")?;
-        history.check_certificate_slot(height, &verified.record)?;
-        let stored = history.read_intact_certificate(height)?;
-        // The copies of heights that never had a certificate would compensate for it in the count.
-        if stored.is_none()
-            && verified.is_absence_unmarked()
-            && height > history.get_base_height()
-            && source.damage.are_counted_certificates_reported()
-        {
-            return Err(AuditError::MissingCertificates { first_height: height });
-        }
+        let stored = match history.verify_certificate(&summary, &verified.record) {
+            // The copies of heights that never had a certificate would compensate for it in the count.
+            Err(_)
+                if verified.is_absence_unmarked()
+                    && history.read_intact_certificate(height)?.is_none() =>
+            {
+                return Err(AuditError::MissingCertificates { first_height: height });
+            }
+            result => result?,
+        };
         verified.holdings.has_certificate = stored.is_some();
         for certificate in stored.into_iter().chain(fetched) {
             let certified = CertifiedHeader { header: summary.header, certificate };
@@ -87,7 +86,8 @@ impl VerifiedHeight {
     fn read_batches(&mut self, source: &Source, height: Height) -> Result<(), AuditError> {
         let (stored, budget) =
             (self.record.list_executed_batches(), &mut ResponseBudget::new(usize::MAX));
-        let records = read_batches(source.get_log(height), &Vec::from_iter(&stored), budget)?;
+        let log = source.history.get_copy_log(self.summary.source).unwrap_or(Ok(&source.log))?;
+        let records = read_batches(log, &Vec::from_iter(&stored), budget)?;
         let first_sequence = source.history.read_totals(height - 1)?.batch_count;
         let executed =
             (first_sequence..).zip(&self.record.batches).filter(|(_, batch)| !batch.is_skipped);
@@ -109,9 +109,10 @@ impl VerifiedHeight {
                     require(is_valid, height, "a chunk does not match its bundle's chunk_root")?;
                     self.holdings.chunk_count += chunks.iter().flatten().count() as u64;
                 }
+                None if source.checkpoint.own_index == OBSERVER => {}
                 None => {
-                    // A pass publishes a copy before it queues its height.
-                    if source.history.restored.get_progress().cursor.is_none() {
+                    // The fetcher publishes a copy before it queues its height.
+                    if !source.history.damage.is_missing(height) {
                         source.repaired_chunks.check_unrepaired_batch(height, sequence)?;
                     }
                     self.holdings.unrepaired_batch_count += 1;

@@ -22,7 +22,7 @@ pub use self::state::AuditState;
 use self::{
     index::LaterIds,
     source::Source,
-    window::{WINDOW_HEIGHTS, get_scan_start, read_window, scan_window},
+    window::{WINDOW_HEIGHTS, read_window},
 };
 use crate::{StoreError, recent_batches::is_includable_after};
 
@@ -121,7 +121,7 @@ impl From<StorageError> for AuditError {
 
 /// One audit of the heights that a data directory had when it was opened.
 ///
-/// It checks every batch log record's checksum, the ID index, and every bundle signature, batch
+/// It checks the ID index, and every bundle signature, batch
 /// digest, chunk, block link, outcome, root, certificate and per-currency total.
 pub struct Audit {
     file_system: Arc<dyn FileSystem>,
@@ -158,8 +158,7 @@ impl Audit {
         let (source, height) = (&self.source, state.report.executed_height);
         if state.ledger.get_network_id() != source.network.id
             || height > source.checkpoint.get_executed_height()
-            || state.evidence.unwrap_or_default().restored_position
-                != source.history.restored.get_progress().log_position
+            || state.evidence.unwrap_or_default().restored_position != source.get_copy_position()
             || (source.history.fetched_certificates)
                 .has_certificate_in(state.get_proven_height() + 1..height + 1)
         {
@@ -281,15 +280,12 @@ impl Audit {
         mut on_progress: impl FnMut(&AuditState),
     ) -> Result<(), AuditError> {
         let (source, threads) = (self.source.clone(), self.threads.clone());
-        let read_after = |height: Height, last_record| {
-            let window = read_window(&source, height + 1..=last_height);
-            (scan_window(&source, &window, last_record), window)
-        };
+        let read_after = |height: Height| read_window(&source, height + 1..=last_height);
         on_progress(&self.state);
         let mut height = self.state.report.executed_height;
-        let mut next = threads.install(|| read_after(height, self.state.last_log_record));
+        let mut next = threads.install(|| read_after(height));
         while height < last_height {
-            let (last_record, window) = (next.0?, next.1);
+            let window = next;
             height += window.len() as u64;
             let replay_window = || {
                 window.into_iter().try_for_each(|(height, verified)| {
@@ -298,9 +294,8 @@ impl Audit {
                 })
             };
             let result;
-            (result, next) = threads.join(replay_window, || read_after(height, last_record));
+            (result, next) = threads.join(replay_window, || read_after(height));
             result?;
-            self.state.last_log_record = last_record;
             on_progress(&self.state);
         }
         Ok(())
@@ -324,14 +319,13 @@ impl Audit {
         }
     }
 
-    /// Checks the heights above the checkpoint, the end of the log and the whole ID index.
+    /// Checks the heights above the checkpoint, and the whole ID index.
     fn check_remaining_files(
         &mut self,
         mut on_progress: impl FnMut(&AuditReport, Option<&AuditState>),
     ) -> Result<AuditReport, AuditError> {
         self.check_heights(self.get_last_height(), |state| on_progress(&state.report, None))?;
         let Self { source, state, later_ids, .. } = self;
-        source.scan_log(get_scan_start(state.last_log_record)..source.log.get_synced_position())?;
         let later_ids = Vec::from_iter(later_ids.keys().copied());
         let is_exact = state.id_digest.verify_index(&source.index, &later_ids)?;
         let reason = "the ID index differs from the entries, or a transfer ID has two entries";

@@ -7,7 +7,7 @@ use super::{Audit, AuditError, AuditState, height::VerifiedHeight, index::Claime
 use crate::{
     StoreError,
     executed_block::{iter_batches, iter_bundles},
-    history::ActivityChanges,
+    history::{ActivityChanges, Source},
     reads::MAX_CERTIFICATE_DISTANCE,
     recent_batches::RecentBatches,
 };
@@ -62,7 +62,11 @@ impl Audit {
         if *has_fetched_certificate {
             evidence.last_fetched_height = height;
         }
-        if record.has_certificate_slot && height > source.history.get_base_height() {
+        if summary.source == Source::Executed {
+            let last_batch = record.batches.iter().map(|batch| batch.location).max();
+            state.last_log_record = state.last_log_record.max(last_batch);
+        }
+        if record.has_certificate_slot && summary.source == Source::Executed {
             evidence.first_slot_height.get_or_insert(height);
         }
         let is_excused =
@@ -94,7 +98,7 @@ impl Audit {
         let history = &self.source.history;
         let mut first_height = history.get_base_height() + 1;
         while first_height < height
-            && (history.restored.locate_height(first_height)?.is_some()
+            && (history.locate_height(first_height)?.0 != Source::Executed
                 || history.read_certificate(first_height)?.is_some())
         {
             first_height += 1;
@@ -120,6 +124,8 @@ impl Audit {
                 *stored
                     == ActivityChanges::new(self.state.ledger.get_activity(), stored.base_height)
             });
+        let has_same_state = has_same_state
+            && history.read_stored_ledger(summary, record)?.is_none_or(|x| x == self.state.ledger);
         require(has_same_state, height, "the stored state differs from the replay")?;
         // A data directory of 0.1.0 has no ID chain.
         if self.source.checkpoint.has_accumulator {
@@ -168,3 +174,6 @@ impl Audit {
         )
     }
 }
+
+#[cfg(test)]
+mod tests;

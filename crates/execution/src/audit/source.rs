@@ -1,28 +1,22 @@
 //! The files of a data directory, opened without a lock and without changing any.
 
-use std::{
-    collections::BTreeSet,
-    ops::{ControlFlow, Range},
-    sync::Arc,
-    thread,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, thread, time::Duration};
 
 use pelham_storage::{
-    File, FileSystem, IdIndex, IdIndexConfig, IdIndexReader, LogLocation, LogPosition, LogReader,
-    ReadOnlyFileSystem, Series, StorageError,
+    File, FileSystem, IdIndex, IdIndexConfig, IdIndexReader, LogPosition, LogReader,
+    ReadOnlyFileSystem,
 };
 use pelham_types::{BatchId, Height, Network, ValidatorIndex};
 
 use super::AuditError;
 use crate::{
-    DamageReport, LOG_NAME, LossState, StoreError,
+    LOG_NAME, StoreError,
     checkpoint::{
         INDEX_NAME, SavedState, create_missing_manifest_error, has_initial_marker,
         requires_manifest,
     },
     decode_batch_record_id,
-    history::{BACKFILL_LOG_NAME, History},
+    history::History,
     repair::RepairedChunks,
 };
 
@@ -47,8 +41,6 @@ pub struct Source {
     /// The batches after the checkpoint's replay position.
     pub logged_batches: BTreeSet<BatchId>,
     pub repaired_chunks: RepairedChunks,
-    backfill_log: Option<LogReader>,
-    pub damage: DamageReport,
 }
 
 impl Source {
@@ -58,20 +50,17 @@ impl Source {
         own_index: ValidatorIndex,
     ) -> Result<Self, AuditError> {
         let file_system: Arc<dyn FileSystem> = Arc::new(ReadOnlyFileSystem::new(file_system));
-        let damage = DamageReport::read_file(file_system.clone())?;
         let config = IdIndexConfig { max_filter_bytes: MAX_FILTER_BYTES, ..Default::default() };
         // A running validator removes the marker at its first checkpoint, so it is read first.
         let is_initial = has_initial_marker(&*file_system)?;
         let (index, saved) = IdIndex::open_with_config(file_system.clone(), INDEX_NAME, config)?;
-        let last_height = History::open(&file_system, None)?.read_last_height()?;
+        let last_height = History::open_view(&file_system)?.read_last_height()?;
         // Each history file knows only the segments that existed when it was opened.
-        let history = History::open(&file_system, None)?;
+        let history = History::open_view(&file_system)?;
         if !history.get_missing_heights().is_empty() {
             return Err(AuditError::Incomplete(history.get_missing_heights()));
         }
-        if history.restored.has_files() {
-            history.restored.open_reader()?;
-        }
+        history.copies.log.open_reader(history.copies.get_map().log_position)?;
         let checkpoint = match saved {
             Some(bytes) => SavedState::decode(&network, own_index, &bytes)?,
             None if last_height > MAX_HEIGHT_WITHOUT_CHECKPOINT
@@ -91,14 +80,6 @@ impl Source {
         };
         let log =
             LogReader::open(file_system.clone(), LOG_NAME, checkpoint.replay_position, add_batch)?;
-        let backfill_log = history.get_backfill_progress().map(|progress| {
-            LogReader::open(
-                file_system.clone(),
-                BACKFILL_LOG_NAME,
-                progress.log_position,
-                |_, _| (),
-            )
-        });
         Ok(Self {
             network,
             index: index.get_reader(),
@@ -107,34 +88,15 @@ impl Source {
             checkpoint,
             log,
             logged_batches,
-            damage,
-            backfill_log: backfill_log.transpose()?,
             repaired_chunks: RepairedChunks::open(file_system)?,
         })
     }
 
-    /// Returns the log that holds the batches of `height`.
-    pub fn get_log(&self, height: Height) -> &LogReader {
-        let restored = &self.history.restored;
-        let restored_log = restored.locate_height(height).ok().flatten().and(restored.get_reader());
-        let backfill_log = self.history.get_backfilled(height).and(self.backfill_log.as_ref());
-        restored_log.or(backfill_log).unwrap_or(&self.log)
-    }
-
-    /// Verifies the checksums of the log in `range`, except in the segments that are replaced.
-    pub fn scan_log(&self, range: Range<LogPosition>) -> Result<(), StorageError> {
-        let lost = &self.history.restored.get_progress().lost_segments;
-        let is_replaced = |index| {
-            let name = Series::from_log_name(LOG_NAME).get_file_name(index);
-            [lost.get_state(LOG_NAME, index), self.damage.get_file_state(&name)]
-                .contains(&Some(LossState::Replaced))
-        };
-        let visit_record =
-            |location: LogLocation, _: &[u8]| match location.get_end_position() < range.end {
-                true => ControlFlow::Continue(()),
-                false => ControlFlow::Break(()),
-            };
-        self.log.scan_segments(range.start, is_replaced, visit_record).map(drop)
+    /// Returns the end of the log of the last copies. It moves whenever a height is replaced.
+    pub fn get_copy_position(&self) -> LogPosition {
+        let History { copies, legacy_copies, .. } = &self.history;
+        let position = Some(copies.get_map().log_position).filter(|x| *x != LogPosition::START);
+        position.or(legacy_copies.as_ref().map(|x| x.log_position)).unwrap_or_default()
     }
 }
 

@@ -29,7 +29,7 @@ pub struct AuditState {
     /// The logged batches, from the checkpoint's replay position on, that a block has included.
     pub(super) included_batches: BTreeSet<BatchId>,
     pub(super) id_digest: EntrySetDigest,
-    /// The last log record whose checksum is verified.
+    /// The last batch of an audited height in the validator's log, by which a replaced log is noticed.
     pub(super) last_log_record: Option<LogLocation>,
     /// The heights that may still gain chunks or a certificate, which the next audit reads again.
     pub(super) incomplete_heights: BTreeMap<Height, Holdings>,
@@ -52,7 +52,7 @@ pub(super) struct RecordEvidence {
     pub uncertified_copy_count: u64,
     /// The last height whose certificate was fetched later, or 0.
     pub last_fetched_height: Height,
-    /// The end of the log of restored heights. A pass that moves it has replaced audited heights.
+    /// The result of [`Source::get_copy_position`].
     pub restored_position: LogPosition,
 }
 
@@ -65,7 +65,7 @@ impl RecordEvidence {
 }
 
 impl AuditState {
-    pub(super) fn new(Source { network, index, history, .. }: &Source) -> Self {
+    pub(super) fn new(source @ Source { network, index, .. }: &Source) -> Self {
         let totals = network.genesis.currencies.iter().map(|currency| (*currency, 0)).collect();
         Self {
             report: AuditReport { totals, ..AuditReport::default() },
@@ -76,7 +76,7 @@ impl AuditState {
             last_log_record: None,
             incomplete_heights: BTreeMap::new(),
             evidence: Some(RecordEvidence {
-                restored_position: history.restored.get_progress().log_position,
+                restored_position: source.get_copy_position(),
                 ..RecordEvidence::default()
             }),
         }

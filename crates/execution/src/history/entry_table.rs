@@ -163,6 +163,11 @@ impl EntryGroups {
         (self.first_position..).zip(&self.entries)
     }
 
+    /// Returns the tree of the group that has `position`, if it is one of these.
+    pub fn find_tree(&self, position: u32) -> Option<&PartialTree> {
+        self.trees.get((position.checked_sub(self.first_position)? / GROUP_ENTRIES) as usize)
+    }
+
     /// Returns the entries at `positions`, which must be within one of the groups, with their proof.
     pub fn prove_range(&self, positions: Range<u32>) -> EntryRange {
         let start = (positions.start - self.first_position) as usize;

@@ -47,6 +47,8 @@ impl FetchedCertificates {
 
     /// Durably replaces the certificate of the interval that contains `height`.
     pub fn write_certificate(&self, height: Height, certificate: Certificate) -> Result<()> {
+        self.0.prepare_append(self.0.read_slot_count()?)?;
+        self.0.clear_unreadable_slot(height / INTERVAL_HEIGHTS)?;
         self.0.write_slot(height / INTERVAL_HEIGHTS, &(height, certificate))?;
         self.0.sync_data()
     }

@@ -1,6 +1,9 @@
 //! What the history files hold for each height.
 
-use std::io::{self, Read};
+use std::{
+    io::{self, Read},
+    ops::Range,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::threshold::Certificate;
@@ -10,6 +13,7 @@ use pelham_types::{
     AccountActivity, AccountId, BatchId, Block, Entry, FullBlock, Header, Height, Outcome,
     StateProof, wire,
 };
+use twox_hash::XxHash3_64;
 
 use super::{ActivityChanges, entry_table::AccountGroups};
 use crate::{StoredBatch, slot_file::SlotValue};
@@ -32,6 +36,22 @@ pub struct Totals {
     pub snapshot_entry_count: u64,
 }
 
+/// The files that hold a height.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Source {
+    #[default]
+    Executed,
+    Copy,
+    LegacyCopy,
+}
+
+/// The location of the [`Ledger`] after a height among the records.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StoredLedger {
+    pub offsets: Range<u64>,
+    pub checksum: u64,
+}
+
 /// The fixed-length part of a height.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct BlockSummary {
@@ -40,6 +60,9 @@ pub struct BlockSummary {
     pub totals: Totals,
     pub record_length: u32,
     pub record_checksum: u64,
+    /// The files from which it was read, which have its record and whose log has its batches.
+    #[borsh(skip)]
+    pub source: Source,
 }
 
 /// The variable-length part of a height.
@@ -75,6 +98,9 @@ pub struct BlockRecord {
     /// The encodings of the derived entries. Most reads of a record do not decode them.
     #[borsh(deserialize_with = "deserialize_added_field")]
     pub derived_entries: Vec<u8>,
+    /// From it the later heights can be executed again.
+    #[borsh(deserialize_with = "deserialize_added_field")]
+    pub stored_ledger: Option<StoredLedger>,
 }
 
 /// Returns the default value at the end of the input, as in a record of an earlier release.
@@ -107,6 +133,12 @@ impl SlotValue for Certificate {
 }
 
 impl BlockSummary {
+    /// Returns the summary of the encoded `record`.
+    pub fn new(header: Header, totals: Totals, record: &[u8]) -> Self {
+        let (record_length, record_checksum) = (record.len() as u32, XxHash3_64::oneshot(record));
+        Self { header, totals, record_length, record_checksum, source: Source::Executed }
+    }
+
     /// Returns the sequence number of the block's first entry.
     pub fn get_first_sequence(&self) -> u64 {
         self.totals.entry_count - u64::from(self.header.entry_count)
@@ -142,7 +174,16 @@ impl BlockRecord {
             grouped_accounts: Vec::new(),
             activity: ledger.get_rule_state().map(list_changes),
             derived_entries,
+            stored_ledger: None,
         }
+    }
+
+    /// Returns the approximate length of the record of `summary`, with all that precedes it.
+    pub fn estimate_bytes(&self, summary: &BlockSummary) -> u64 {
+        const TABLE_ENTRY_BYTES: u64 = 93;
+        u64::from(summary.record_length)
+            + TABLE_ENTRY_BYTES * u64::from(summary.header.entry_count)
+            + self.stored_ledger.as_ref().map_or(0, |x| x.offsets.end - x.offsets.start)
     }
 
     /// Iterates over the derived entries. The caller compares them with the header.

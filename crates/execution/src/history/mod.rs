@@ -4,19 +4,20 @@
 //! any height costs one or two reads, and the running totals in the summaries allow binary search.
 //! Every read verifies a checksum. The checkpoint's format version covers these files.
 //!
-//! A store that started from a snapshot has a second set of files, for the heights up to the
-//! snapshot's. A read of one that is not yet backfilled fails with [`StorageError::NotBackfilled`].
+//! A height is read from its [copy](copies) if it has one. A read of a height that precedes the
+//! store's snapshot and has none yet fails with [`StorageError::NotBackfilled`]. A read that finds
+//! damage makes its height suspect.
 
 mod activity;
-mod backfilled;
+mod copies;
 mod entry_table;
 mod fetched_certificates;
 mod format;
 mod height_finder;
-mod lost_segments;
+mod legacy_copies;
 mod part;
-mod restored;
-mod segment_verifier;
+mod segment_heights;
+mod verification;
 mod writer;
 
 use std::{
@@ -29,34 +30,28 @@ use pelham_storage::{
     File, FileSystem, IoContext, LogReader, Result, SegmentedFile, Series, StorageError,
 };
 use pelham_types::{Height, StateProof};
-use twox_hash::XxHash3_64;
 
-use self::entry_table::EntryGroups;
 pub use self::{
     activity::ActivityChanges,
-    backfilled::{BACKFILL_LOG_NAME, BACKFILL_PREFIX, BackfillProgress, BackfilledHistory},
+    copies::{COPIES_PREFIX, COPY_LOG_NAME, Copies, CopyMap, MAP_NAME},
     entry_table::GROUP_ENTRIES,
     fetched_certificates::{FETCHED_CERTIFICATES_NAME, FetchedCertificates},
-    format::{BatchReference, BlockRecord, BlockSummary, Totals},
+    format::{BatchReference, BlockRecord, BlockSummary, Source, Totals},
     height_finder::HeightFinder,
-    lost_segments::{LossState, LostSegments},
+    legacy_copies::LEGACY_COPIES_PREFIX,
     part::{HistoryPart, PartNames, open_history_file},
-    restored::{RESTORED_LOG_NAME, RESTORED_PREFIX, RestoredHeight, RestoredHistory},
-    segment_verifier::find_history_damage,
+    segment_heights::{SegmentHeights, iter_series, parse_segment_name},
     writer::{HistoryWriter, get_snapshot_interval},
 };
-use crate::LOG_NAME;
+use self::{entry_table::EntryGroups, legacy_copies::LegacyCopies};
+use crate::{DamageReport, StoreConfig, height_set::ALL_HEIGHTS};
 
-/// The prefix of the names of the history files.
-pub const HISTORY_PREFIX: &str = "store.history.";
 pub const RECORDS_NAME: &str = "store.history.records";
 pub const CERTIFICATES_NAME: &str = "store.history.certificates";
-/// The damage report's entry for missing certificates that the checkpoint counts. It names no file.
-pub const CERTIFICATE_COUNT_NAME: &str = "store.history.certificates (count)";
 /// The name of the ID chain's file.
 pub const ID_CHAIN_NAME: &str = "store.history.ids";
 pub const SUMMARIES_NAME: &str = "store.history.summaries";
-const PART_NAMES: PartNames =
+pub const EXECUTED_NAMES: PartNames =
     PartNames { summaries: SUMMARIES_NAME, records: RECORDS_NAME, certificates: CERTIFICATES_NAME };
 
 /// No record refers to one before the last multiple of this height, so the newest state is never archived.
@@ -76,164 +71,182 @@ const UNSEALED_HEIGHTS: u64 = MAX_CERTIFICATE_LAG_HEIGHTS + 1;
 /// The history files. The caller reads only heights from 1 to the executed height.
 #[derive(Debug)]
 pub struct History {
-    /// The heights that this store has executed.
+    /// The heights that this store has executed, from the one after its snapshot.
     pub executed: HistoryPart,
-    pub backfilled: Option<BackfilledHistory>,
-    pub restored: Arc<RestoredHistory>,
+    pub copies: Copies,
+    pub legacy_copies: Option<LegacyCopies>,
     pub fetched_certificates: FetchedCertificates,
     /// The concatenated links of the [`pelham_ledger::IdChain`]. They are never sealed.
     pub id_chain: SegmentedFile,
+    pub segment_heights: SegmentHeights,
+    pub damage: Arc<DamageReport>,
+    /// See [`StoreConfig::stored_ledger_interval`].
+    stored_ledger_interval: Height,
+    base_height: Height,
 }
 
 impl History {
-    /// Opens the files. With `segment_bytes`, unsegmented ones continue in segments of that size.
-    pub fn open(file_system: &Arc<dyn FileSystem>, segment_bytes: Option<u32>) -> Result<Self> {
-        let backfilled = BackfilledHistory::open(file_system, segment_bytes)?;
-        let base_height =
-            backfilled.as_ref().map_or(0, |x| x.get_progress().snapshot.header.height);
+    /// Opens the files, apart from the log of the copies.
+    pub fn open(
+        file_system: &Arc<dyn FileSystem>,
+        config: &StoreConfig,
+        damage: Arc<DamageReport>,
+    ) -> Result<Self> {
+        let copies = Copies::open(file_system, config.segment_bytes)?;
+        let legacy_copies = match LegacyCopies::open(file_system) {
+            Err(error) if error.is_data_loss() => {
+                let heights = [ALL_HEIGHTS].into_iter().collect();
+                let report =
+                    || damage.report_heights(&heights, error.get_unreadable_file(), &error);
+                damage.report_lost_file(LEGACY_COPIES_PREFIX, report);
+                None
+            }
+            result => result?,
+        };
         Ok(Self {
-            executed: HistoryPart::open(file_system, PART_NAMES, base_height, segment_bytes)?,
-            backfilled,
-            restored: Arc::new(RestoredHistory::open(file_system.clone())?),
+            executed: HistoryPart::open(file_system, EXECUTED_NAMES, config.segment_bytes)?,
+            base_height: copies.get_map().get_base_height(),
+            copies,
+            legacy_copies,
             fetched_certificates: FetchedCertificates::open(file_system.clone())?,
-            id_chain: open_history_file(file_system, ID_CHAIN_NAME, segment_bytes)?,
+            id_chain: open_history_file(file_system, ID_CHAIN_NAME, config.segment_bytes)?,
+            segment_heights: SegmentHeights::open(file_system)?,
+            stored_ledger_interval: config.stored_ledger_interval,
+            damage,
         })
     }
 
-    /// Returns whether `name` is a file of the heights that the store has executed from its log.
-    pub fn owns_executed_file(name: &str) -> bool {
-        PART_NAMES.owns_file(name)
-    }
-
-    /// Returns the series of all files but the ID chain's.
-    pub fn list_series(&self) -> Vec<Series> {
-        let parts = [Some(&self.executed), self.backfilled.as_ref().map(|x| &x.part)];
-        let names = parts.into_iter().flatten().map(|part| part.names);
-        let names = names.flat_map(|names| [names.summaries, names.records, names.certificates]);
-        let logs = [BACKFILL_LOG_NAME, RESTORED_LOG_NAME].map(Series::from_log_name);
-        names.map(Series::from_file_name).chain(logs).collect()
+    /// Like [`Self::open`], for a read-only `file_system`. It reports no damage.
+    pub fn open_view(file_system: &Arc<dyn FileSystem>) -> Result<Self> {
+        Self::open(file_system, &StoreConfig::default(), DamageReport::read_file(&**file_system)?)
     }
 
     /// Returns the height of the snapshot from which the store started, or 0.
     pub fn get_base_height(&self) -> Height {
-        self.executed.base_height
-    }
-
-    pub fn get_backfill_progress(&self) -> Option<Arc<BackfillProgress>> {
-        self.backfilled.as_ref().map(BackfilledHistory::get_progress)
+        self.base_height
     }
 
     /// Returns the heights that are not yet backfilled.
     pub fn get_missing_heights(&self) -> Range<Height> {
-        self.get_backfill_progress().map_or(0, |x| x.get_height()) + 1..self.get_base_height() + 1
+        self.copies.get_map().get_unfilled_heights()
     }
 
-    /// Returns the backfilled files if `height` belongs in them.
-    pub fn get_backfilled(&self, height: Height) -> Option<&BackfilledHistory> {
-        self.backfilled.as_ref().filter(|_| height <= self.get_base_height())
+    /// Returns the highest height above the snapshot that has a copy, or 0.
+    pub fn get_last_replaced_height(&self) -> Height {
+        let height =
+            Some(self.copies.get_map().get_last_height()).filter(|x| *x > self.base_height);
+        height.max(self.legacy_copies.as_ref().map(|x| x.last_height)).unwrap_or(0)
     }
 
-    /// Returns the files in which `height` belongs.
-    pub fn get_part(&self, height: Height) -> &HistoryPart {
-        self.get_backfilled(height).map_or(&self.executed, |backfilled| &backfilled.part)
-    }
-
-    /// Returns the files that hold `height`.
-    pub fn get_readable_part(&self, height: Height) -> Result<&HistoryPart> {
-        match height <= self.get_base_height() && self.get_missing_heights().contains(&height) {
-            true => Err(StorageError::NotBackfilled),
-            false => Ok(self.get_part(height)),
+    /// Returns the files that hold `height`, and its slot there.
+    pub fn locate_height(&self, height: Height) -> Result<(Source, u64)> {
+        let slot = self.copies.get_map().find_slot(height);
+        // An earlier release may have restored a height of the backfill, whose slot is the height.
+        if slot.is_none_or(|slot| slot == height && height <= self.base_height)
+            && let Some(legacy_copies) = &self.legacy_copies
+            && self.watch_read(height, legacy_copies.locate_height(height))?.is_some()
+        {
+            return Ok((Source::LegacyCopy, height));
+        }
+        match slot {
+            Some(slot) => Ok((Source::Copy, slot)),
+            None if height > self.base_height => Ok((Source::Executed, height - self.base_height)),
+            None => Err(StorageError::NotBackfilled),
         }
     }
 
-    /// Returns the progress if `height` is that of its snapshot.
-    fn get_snapshot_at(&self, height: Height) -> Option<Arc<BackfillProgress>> {
-        (height == self.get_base_height()).then(|| self.get_backfill_progress())?
+    /// Returns the files of `source`. A legacy copy has none.
+    pub fn get_part(&self, source: Source) -> &HistoryPart {
+        if source == Source::Executed { &self.executed } else { &self.copies.part }
     }
 
-    /// Returns the segments that a durable checkpoint with `certified_height` seals.
-    ///
-    /// `skip_damage` may turn an error into `None`, which seals no segment of that summary's records.
-    pub fn count_sealed_segments(
+    /// Returns the legacy copies if they are `source`.
+    pub fn get_legacy_copies(&self, source: Source) -> Option<&LegacyCopies> {
+        self.legacy_copies.as_ref().filter(|_| source == Source::LegacyCopy)
+    }
+
+    /// Returns the log that holds the batches of `source`, or `None` if that is the validator's own.
+    pub fn get_copy_log(&self, source: Source) -> Option<Result<&LogReader>> {
+        let legacy_log = self.get_legacy_copies(source).map(|copies| Ok(&copies.log));
+        legacy_log.or_else(|| (source == Source::Copy).then(|| self.copies.log.get_reader()))
+    }
+
+    /// Reports the damage that the `result` of a read of `height` shows.
+    pub fn watch_read<T>(&self, height: Height, result: Result<T>) -> Result<T> {
+        result.inspect_err(|error| _ = self.damage.report_read_error(height, error))
+    }
+
+    /// Makes the heights that depend on the segment `file_name` suspect, because of `cause`.
+    pub fn report_segment(&self, file_name: &str, is_local: bool, cause: &dyn std::fmt::Display) {
+        let heights = self.segment_heights.find_heights(file_name);
+        self.damage.report_heights(&heights, is_local.then_some(file_name), cause);
+    }
+
+    /// Returns the heights up to `last_height` that add the `numbers` to the total `get_count`. It
+    /// includes others where summaries are unreadable.
+    pub fn find_heights(
         &self,
-        certified_height: Height,
-        skip_damage: impl Fn(Result<Totals>) -> Result<Option<Totals>>,
-    ) -> Result<Vec<(Series, u32)>> {
-        let read_totals =
-            |height| skip_damage(self.read_totals(height)).map(Option::unwrap_or_default);
-        let height = certified_height.saturating_sub(UNSEALED_HEIGHTS).max(self.get_base_height());
-        let record_bytes = read_totals(height)?.record_bytes;
-        let mut counts = Vec::from(self.executed.count_segments_before(height, record_bytes));
-        let segment_index = self.restored.get_progress().log_position.get_segment_index();
-        counts.push((Series::from_log_name(RESTORED_LOG_NAME), segment_index));
-        if let Some(backfilled) = &self.backfilled {
-            let progress = backfilled.get_progress();
-            if height > self.get_base_height() && self.get_missing_heights().is_empty() {
-                counts.extend(backfilled.part.count_ended_segments());
-            } else {
-                // A restart reads the last backfilled height.
-                let height = progress.get_height().saturating_sub(1);
-                let record_bytes = read_totals(height)?.record_bytes;
-                counts.extend(backfilled.part.count_segments_before(height, record_bytes));
+        numbers: Range<u64>,
+        last_height: Height,
+        get_count: fn(&Totals) -> u64,
+    ) -> Range<Height> {
+        let find_height = |number| {
+            let found =
+                self.find_first_summary(1..last_height + 1, |x| get_count(&x.totals) > number);
+            found.map(|summary| summary.map_or(last_height + 1, |x| x.header.height))
+        };
+        let last = find_height(numbers.end.saturating_sub(1)).unwrap_or(last_height);
+        find_height(numbers.start).unwrap_or(1)..last.min(last_height) + 1
+    }
+
+    /// Returns the segments that a durable checkpoint with `certified_height` seals. An unreadable
+    /// summary seals none of the records.
+    pub fn count_sealed_segments(&self, certified_height: Height) -> Result<Vec<(Series, u32)>> {
+        let height = certified_height.saturating_sub(UNSEALED_HEIGHTS).max(self.base_height);
+        let record_bytes = match self.read_executed_totals(height) {
+            Err(error) if error.is_data_loss() => {
+                _ = self.read_summary(height);
+                0
             }
-            let segment_index = progress.log_position.get_segment_index();
-            counts.push((Series::from_log_name(BACKFILL_LOG_NAME), segment_index));
+            result => result?.record_bytes,
+        };
+        let slot = height - self.base_height;
+        let mut counts = Vec::from(self.executed.count_segments_before(slot, record_bytes));
+        let map = self.copies.get_map();
+        // Execution and a restart read the last heights, also from their copies.
+        if map.get_last_height() <= height {
+            counts.extend(
+                self.copies.part.count_segments_before(map.last_slot + 1, map.record_bytes),
+            );
         }
+        counts.push((Series::from_log_name(COPY_LOG_NAME), map.log_position.get_segment_index()));
         Ok(counts)
     }
 
     pub fn close_segments(&self) {
         self.executed.close_segments();
         self.id_chain.close_segments();
-        self.restored.get_reader().into_iter().for_each(LogReader::close_segments);
-        if let Some(backfilled) = &self.backfilled {
-            backfilled.part.close_segments();
-            backfilled.log.get().into_iter().for_each(LogReader::close_segments);
-        }
+        self.copies.part.close_segments();
+        self.copies.log.close_segments();
     }
 
-    /// Returns whether any byte of `height`, apart from repaired chunks, is in a lost segment.
-    pub fn depends_on_lost_segment(&self, height: Height) -> Result<bool> {
-        let (lost, part) = (&self.restored.get_progress().lost_segments, self.get_part(height));
-        let log_name = if let Some(location) = self.restored.locate_height(height)? {
-            if lost.affects_record(RESTORED_LOG_NAME, location) {
-                return Ok(true);
-            }
-            RESTORED_LOG_NAME
-        } else {
-            let (names, slot_index) = (part.names, part.get_slot_index(height));
-            if lost.contains_any(names.summaries, part.summaries.find_segments(slot_index))
-                || lost
-                    .contains_any(names.certificates, part.certificates.find_segments(slot_index))
-            {
-                return Ok(true);
-            }
-            let start = self.read_totals(height - 1).map_or(0, |totals| totals.record_bytes);
-            let end = self.read_summary(height)?.totals.record_bytes;
-            if lost.contains_any(names.records, part.records.find_segments(start..end)) {
-                return Ok(true);
-            }
-            self.get_backfilled(height).map_or(LOG_NAME, |_| BACKFILL_LOG_NAME)
-        };
-        let batches = self.read_record(&self.read_summary(height)?)?.batches;
-        Ok(batches.iter().any(|batch| lost.affects_record(log_name, batch.location)))
-    }
-
+    /// That of the snapshot's height locates no record until it is backfilled.
     pub fn read_summary(&self, height: Height) -> Result<BlockSummary> {
-        match self.restored.read_height(height)? {
-            Some(restored) => Ok(restored.summary),
-            None => self.read_original_summary(height),
-        }
+        let (source, slot) = match (self.locate_height(height), self.get_snapshot_at(height)) {
+            (Err(StorageError::NotBackfilled), Some((certified, totals))) => {
+                return Ok(BlockSummary::new(certified.header, totals, &[]));
+            }
+            (result, _) => result?,
+        };
+        let result = match self.get_legacy_copies(source) {
+            Some(copies) => copies.read_height(height).map(|copy| copy.summary),
+            None => self.get_part(source).read_summary(slot, height),
+        };
+        Ok(BlockSummary { source, ..self.watch_read(height, result)? })
     }
 
-    /// Like [`Self::read_summary`], but ignores a restored copy.
-    pub fn read_original_summary(&self, height: Height) -> Result<BlockSummary> {
-        let part = match (self.get_readable_part(height), self.get_snapshot_at(height)) {
-            (Err(_), Some(progress)) => return Ok(progress.get_snapshot_summary()),
-            (part, _) => part?,
-        };
-        let summary = part.summaries.read_slot(part.get_slot_index(height))?;
-        summary.ok_or_else(|| create_damage_error(part.names.summaries, height))
+    fn get_snapshot_at(&self, height: Height) -> Option<(pelham_types::CertifiedHeader, Totals)> {
+        (height == self.base_height).then(|| self.copies.get_map().snapshot)?
     }
 
     /// Returns `None` if the own certificate of `height` never arrived, or is torn or damaged.
@@ -246,108 +259,95 @@ impl History {
 
     /// Like [`Self::read_certificate`], but a torn or damaged certificate is an error.
     pub fn read_intact_certificate(&self, height: Height) -> Result<Option<Certificate>> {
-        if let Some(progress) = self.get_snapshot_at(height) {
-            return Ok(Some(progress.snapshot.certificate));
+        if let Some((certified, _)) = self.get_snapshot_at(height) {
+            return Ok(Some(certified.certificate));
         }
-        let part = self.get_readable_part(height)?;
-        let (certificates, index) = (&part.certificates, part.get_slot_index(height));
-        let Some(copy) = self.restored.read_height(height)? else {
-            return certificates.read_intact_slot(index);
+        let (source, slot) = self.locate_height(height)?;
+        let read_slot = || self.get_part(source).certificates.read_intact_slot(slot);
+        let result = match (self.get_legacy_copies(source), source) {
+            (Some(copies), _) => copies.read_height(height).map(|copy| copy.certificate),
+            // The executor may be writing the slot.
+            _ => read_slot()
+                .or_else(|error| if error.is_damage() { read_slot() } else { Err(error) }),
         };
-        let lost = &self.restored.get_progress().lost_segments;
-        if copy.certificate.is_some()
-            || lost.contains_any(part.names.certificates, certificates.find_segments(index))
-        {
-            return Ok(copy.certificate);
-        }
         // The certificate may have arrived after the copy was written.
-        match certificates.read_slot(index) {
-            Err(error) if error.is_damage() || error.get_unreadable_file().is_some() => Ok(None),
-            result => result,
-        }
+        let read_late = || {
+            let slot =
+                height.checked_sub(self.base_height).filter(|_| source != Source::Executed)?;
+            self.executed.certificates.read_slot(slot).ok()?
+        };
+        Ok(self.watch_read(height, result)?.or_else(read_late))
     }
 
-    /// Fails if the certificate slot of `height`, whose record is `record`, has been erased.
-    pub fn check_certificate_slot(&self, height: Height, record: &BlockRecord) -> Result<()> {
-        let part = self.get_part(height);
-        if record.has_certificate_slot && part.certificates.is_blank(part.get_slot_index(height))? {
-            let reason = format!("the certificate slot of height {height} is erased");
-            return Err(StorageError::damaged(part.names.certificates, reason));
-        }
-        Ok(())
-    }
-
+    /// Writes the certificate of the executed `height`.
     pub fn write_certificate(&self, height: Height, certificate: &Certificate) -> Result<()> {
-        let part = self.get_part(height);
-        part.certificates.write_slot(part.get_slot_index(height), certificate)
+        self.executed.certificates.write_slot(height - self.base_height, certificate)
     }
 
     /// Returns the last height of which the files hold a summary or a certificate, synced or not.
     pub fn read_last_height(&self) -> Result<Height> {
-        let HistoryPart { base_height, summaries, certificates, .. } = &self.executed;
+        let HistoryPart { summaries, certificates, .. } = &self.executed;
         let mut last_index = summaries.read_slot_count()?.saturating_sub(1);
         for index in last_index + 1..certificates.read_slot_count()? {
             if certificates.read_slot(index)?.is_some() {
                 last_index = index;
             }
         }
-        Ok(base_height + last_index)
+        Ok(self.base_height + last_index)
     }
 
     /// Returns the totals from which the height after `height` continues. `height` may be 0.
     pub fn read_totals(&self, height: Height) -> Result<Totals> {
         match (height, self.get_snapshot_at(height)) {
-            (_, Some(progress)) => Ok(progress.snapshot_totals),
+            (_, Some((_, totals))) => Ok(totals),
             (0, _) => Ok(Totals::default()),
             _ => Ok(self.read_summary(height)?.totals),
         }
     }
 
-    /// Like [`Self::read_totals`], but ignores a restored copy, whose lengths may be unknown.
-    pub fn read_original_totals(&self, height: Height) -> Result<Totals> {
-        match height == 0 || height == self.get_base_height() {
-            true => self.read_totals(height),
-            false => Ok(self.read_original_summary(height)?.totals),
+    /// Like [`Self::read_totals`] for the snapshot's or a later height, but ignores a copy.
+    pub fn read_executed_totals(&self, height: Height) -> Result<Totals> {
+        match height - self.base_height {
+            0 => self.read_totals(height),
+            slot => Ok(self.executed.read_summary(slot, height)?.totals),
         }
     }
 
-    /// Returns the files that hold the record and the entry table of `summary`.
-    fn locate_record(&self, summary: &BlockSummary) -> Result<&HistoryPart> {
-        let part = self.get_part(summary.header.height);
-        (summary.record_length > 0).then_some(part).ok_or(StorageError::NotBackfilled)
+    /// Returns the batches with which `height` was executed, even if it has a copy.
+    pub fn read_executed_batches(&self, height: Height) -> Result<Vec<BatchReference>> {
+        let slot = height.checked_sub(self.base_height).ok_or(StorageError::NotBackfilled)?;
+        let summary = self.executed.read_summary(slot, height)?;
+        Ok(self.executed.read_record(&summary)?.batches)
     }
 
     pub fn read_record(&self, summary: &BlockSummary) -> Result<BlockRecord> {
-        let restored = self.restored.read_record(summary.header.height)?;
-        restored.map_or_else(|| self.read_original_record(summary), Ok)
-    }
-
-    /// Like [`Self::read_record`], for a result of [`Self::read_original_summary`].
-    pub fn read_original_record(&self, summary: &BlockSummary) -> Result<BlockRecord> {
-        let HistoryPart { records, names, .. } = self.locate_record(summary)?;
-        let mut bytes = vec![0; summary.record_length as usize];
-        let offset = summary.totals.record_bytes - u64::from(summary.record_length);
-        records.read_exact_at(&mut bytes, offset).for_file(names.records)?;
-        let is_valid = XxHash3_64::oneshot(&bytes) == summary.record_checksum;
-        (is_valid.then(|| borsh::from_slice(&bytes).ok()).flatten())
-            .ok_or_else(|| create_damage_error(names.records, summary.header.height))
+        let result = match self.get_legacy_copies(summary.source) {
+            _ if summary.record_length == 0 => return Err(StorageError::NotBackfilled),
+            Some(copies) => copies.read_record(summary.header.height),
+            None => self.get_part(summary.source).read_record(summary),
+        };
+        self.watch_read(summary.header.height, result)
     }
 
     /// Returns the groups of the entry table of `summary` that hold `positions`, or `None` if
-    /// the height has no table, because it is restored or release 0.1.0 wrote it.
+    /// the height has no table, because it is a legacy copy or release 0.1.0 wrote it.
     pub fn read_entry_groups(
         &self,
         summary: &BlockSummary,
         positions: RangeInclusive<u32>,
     ) -> Result<Option<EntryGroups>> {
-        if self.restored.locate_height(summary.header.height)?.is_some() {
+        let (height, HistoryPart { records, names, .. }) =
+            (summary.header.height, self.get_part(summary.source));
+        if summary.record_length == 0 {
+            return Err(StorageError::NotBackfilled);
+        } else if summary.source == Source::LegacyCopy {
             return Ok(None);
         }
-        let HistoryPart { records, names, .. } = self.locate_record(summary)?;
-        let groups = EntryGroups::read(records, summary, positions).for_file(names.records)?;
+        let result = EntryGroups::read(records, summary, positions).for_file(names.records);
+        let groups = self.watch_read(height, result)?;
         // Only the record shows whether the bytes before it are a table.
         if groups.is_none() && !self.read_record(summary)?.account_groups.is_empty() {
-            return Err(create_damage_error(names.records, summary.header.height));
+            return self.watch_read(height, Err(create_damage_error(names.records, height)));
         }
         Ok(groups)
     }
@@ -365,7 +365,7 @@ impl History {
             let first = self.find_first_summary(first_height..height, has_same_root)?;
             Ok(self.read_record(first.as_ref().unwrap_or(summary))?.state_proof)
         };
-        let first_height = self.get_part(height).base_height + 1;
+        let first_height = if height > self.base_height { self.base_height + 1 } else { 1 };
         match read_from(first_height.max(height - height % REPEATED_STATE_INTERVAL_HEIGHTS))? {
             // Releases up to 0.3.0 stored only a changed state.
             None => read_from(first_height),
@@ -414,7 +414,8 @@ impl History {
 
     pub fn sync_files(&self) -> Result<()> {
         self.id_chain.sync_data().for_file(ID_CHAIN_NAME)?;
-        self.executed.sync_files()
+        self.executed.sync_files()?;
+        self.segment_heights.save_heights()
     }
 }
 

@@ -1,12 +1,14 @@
-//! The files of one range of consecutive heights.
+//! The files of the executed heights, or those of the copies.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
+use borsh::BorshDeserialize;
 use pelham_crypto::threshold::Certificate;
 use pelham_storage::{File, FileSystem, IoContext, Result, SegmentedFile, Series};
 use pelham_types::Height;
+use twox_hash::XxHash3_64;
 
-use super::BlockSummary;
+use super::{BlockRecord, BlockSummary, create_damage_error};
 use crate::slot_file::SlotFile;
 
 /// The names of a part's files.
@@ -17,11 +19,10 @@ pub struct PartNames {
     pub certificates: &'static str,
 }
 
-/// The heights above `base_height`.
+/// A height has the same *slot* among the summaries and the certificates. Slot 0 is unused.
 #[derive(Debug)]
 pub struct HistoryPart {
     pub names: PartNames,
-    pub base_height: Height,
     pub summaries: SlotFile<BlockSummary>,
     pub records: SegmentedFile,
     /// Empty at a height whose own certificate never arrived.
@@ -39,45 +40,58 @@ impl HistoryPart {
     pub fn open(
         file_system: &Arc<dyn FileSystem>,
         names: PartNames,
-        base_height: Height,
         segment_bytes: Option<u32>,
     ) -> Result<Self> {
         let open_file = |name| open_history_file(file_system, name, segment_bytes);
         Ok(Self {
             names,
-            base_height,
             summaries: SlotFile::new(names.summaries, open_file(names.summaries)?),
             records: open_file(names.records)?,
             certificates: SlotFile::new(names.certificates, open_file(names.certificates)?),
         })
     }
 
-    /// Returns the index of the summary and of the certificate of `height`.
-    pub fn get_slot_index(&self, height: Height) -> u64 {
-        height - self.base_height
+    /// Returns the summary in `slot`, which must be that of `height`.
+    pub fn read_summary(&self, slot: u64, height: Height) -> Result<BlockSummary> {
+        let summary = self.summaries.read_slot(slot)?.filter(|x| x.header.height == height);
+        summary.ok_or_else(|| create_damage_error(self.names.summaries, height))
     }
 
-    /// Returns the segments that precede `height`, whose record ends at `record_bytes`.
-    pub fn count_segments_before(&self, height: Height, record_bytes: u64) -> [(Series, u32); 3] {
-        let index = self.get_slot_index(height);
+    pub fn read_record(&self, summary: &BlockSummary) -> Result<BlockRecord> {
+        let (length, end_offset) = (u64::from(summary.record_length), summary.totals.record_bytes);
+        self.read_value(
+            end_offset - length..end_offset,
+            summary.record_checksum,
+            summary.header.height,
+        )
+    }
+
+    /// Returns the value of `height` at `offsets` of the records.
+    pub fn read_value<T: BorshDeserialize>(
+        &self,
+        offsets: Range<u64>,
+        checksum: u64,
+        height: Height,
+    ) -> Result<T> {
+        let mut bytes = vec![0; (offsets.end - offsets.start) as usize];
+        self.records.read_exact_at(&mut bytes, offsets.start).for_file(self.names.records)?;
+        let is_valid = XxHash3_64::oneshot(&bytes) == checksum;
+        (is_valid.then(|| borsh::from_slice(&bytes).ok()).flatten())
+            .ok_or_else(|| create_damage_error(self.names.records, height))
+    }
+
+    /// Returns the segments that precede `slot`, and the offset `record_bytes` of the records.
+    pub fn count_segments_before(&self, slot: u64, record_bytes: u64) -> [(Series, u32); 3] {
+        self.list_files(slot, record_bytes).map(|(file, length)| file.count_segments_before(length))
+    }
+
+    /// Returns each file with its length for `slot_count` slots and `record_bytes`.
+    pub fn list_files(&self, slot_count: u64, record_bytes: u64) -> [(&SegmentedFile, u64); 3] {
         [
-            self.records.count_segments_before(record_bytes),
-            self.summaries.file.count_segments_before(index * SlotFile::<BlockSummary>::SLOT_BYTES),
-            (self.certificates.file)
-                .count_segments_before(index * SlotFile::<Certificate>::SLOT_BYTES),
+            (&self.summaries.file, slot_count * SlotFile::<BlockSummary>::SLOT_BYTES),
+            (&self.certificates.file, slot_count * SlotFile::<Certificate>::SLOT_BYTES),
+            (&self.records, record_bytes),
         ]
-    }
-
-    /// Lets all segments be sealed, once no height remains to be written.
-    pub fn end_segments(&self) -> Result<()> {
-        let files = [&self.records, &self.summaries.file, &self.certificates.file];
-        files.into_iter().try_for_each(|file| file.end_last_segment().for_file(self.names.records))
-    }
-
-    /// Returns the segments before the last one of each file.
-    pub fn count_ended_segments(&self) -> [(Series, u32); 3] {
-        [&self.records, &self.summaries.file, &self.certificates.file]
-            .map(|file| file.count_segments_before(u64::MAX - 1))
     }
 
     pub fn close_segments(&self) {
@@ -93,14 +107,15 @@ impl HistoryPart {
     }
 }
 
-/// Opens the file `name`. With `segment_bytes`, an unsegmented one continues in segments of that size.
+/// Opens the file `name`. With the `segment_bytes` of the logs, an unsegmented one continues in
+/// segments of a quarter of that size.
 pub fn open_history_file(
     file_system: &Arc<dyn FileSystem>,
     name: &str,
     segment_bytes: Option<u32>,
 ) -> Result<SegmentedFile> {
     match segment_bytes {
-        Some(bytes) => SegmentedFile::open_segmented(file_system.clone(), name, bytes),
+        Some(bytes) => SegmentedFile::open_segmented(file_system.clone(), name, bytes / 4),
         None => SegmentedFile::open(file_system.clone(), name),
     }
 }

@@ -1,5 +1,7 @@
 //! Appending executed blocks to the history.
 
+use std::collections::BTreeSet;
+
 use pelham_crypto::threshold::Certificate;
 use pelham_ledger::{Balances, Execution, IdChain, Ledger};
 use pelham_storage::{File, IoContext, Result, StorageError};
@@ -7,98 +9,76 @@ use pelham_types::{Block, Digest, Height, wire};
 use twox_hash::XxHash3_64;
 
 use super::{
-    ActivityChanges, BatchReference, BlockRecord, BlockSummary, CERTIFICATES_NAME, History,
-    HistoryPart, ID_CHAIN_NAME, MAX_CERTIFICATE_LAG_HEIGHTS, REPEATED_STATE_INTERVAL_HEIGHTS,
-    STATE_INTERVAL_HEIGHTS, Totals, create_damage_error,
+    ActivityChanges, BatchReference, BlockRecord, BlockSummary, COPY_LOG_NAME, History,
+    ID_CHAIN_NAME, MAX_CERTIFICATE_LAG_HEIGHTS, REPEATED_STATE_INTERVAL_HEIGHTS,
+    STATE_INTERVAL_HEIGHTS, Source, Totals,
     entry_table::{AccountGroups, append_table},
+    format::StoredLedger,
 };
-use crate::DamageReport;
-use crate::checkpoint::SavedState;
-use crate::slot_file::SlotFile;
+use crate::{LOG_NAME, checkpoint::SavedState, slot_file::SlotFile};
 
+/// The records between two stored ledgers are at least this many times longer than the first.
+const STORED_LEDGER_AMORTIZATION: u64 = 64;
 /// Bounds the entries that a read of past balances replays, unless the balances are very large.
 const SNAPSHOT_INTERVAL_ENTRIES: u64 = 16_384;
 
-/// The single writer of one part of a [`History`].
-#[derive(Debug)]
+/// The single writer of the executed heights, or of one run of consecutive copies.
+#[derive(Debug, Default)]
 pub struct HistoryWriter {
+    source: Source,
     totals: Totals,
     /// The number of balances in the last snapshot, if this writer has stored that.
     snapshot_balance_count: Option<usize>,
     /// That of the last record, if this writer has stored it.
     balances_root: Option<Digest>,
+    /// The length of the records from which the next ledger may be stored.
+    next_ledger_offset: u64,
     id: u64,
     buffer: Vec<u8>,
 }
 
 impl HistoryWriter {
     /// Removes torn certificates and everything after `state`. Only if that has no totals is its
-    /// height read.
-    pub fn open(
-        history: &History,
-        state: &SavedState,
-        id: u64,
-        damage: &DamageReport,
-    ) -> Result<Self> {
+    /// height read. What the files have lost before that becomes zeros, which a read finds.
+    pub fn open(history: &History, state: &SavedState, id: u64) -> Result<Self> {
         let (part, height) = (&history.executed, state.get_executed_height());
-        let totals = state.totals.map_or_else(|| history.read_original_totals(height), Ok)?;
-        let writer = Self { id, ..Self::truncate_part(part, height, totals)? };
-        let id_count = if state.has_accumulator { totals.entry_count } else { 0 };
-        history.id_chain.set_length(IdChain::count_bytes(id_count)).for_file(ID_CHAIN_NAME)?;
-        let certified_index = part.get_slot_index(state.certified_height);
-        let first_unsynced = certified_index.saturating_sub(MAX_CERTIFICATE_LAG_HEIGHTS);
-        let slot_bytes = SlotFile::<Certificate>::SLOT_BYTES;
-        part.certificates.file.mark_unsynced(first_unsynced * slot_bytes);
-        for index in first_unsynced..=part.get_slot_index(height) {
-            let height = part.base_height + index;
-            let error = match part.certificates.read_intact_slot(index) {
-                // Clearing a slot beyond a truncation would hide that synced certificates are gone.
-                _ if index <= certified_index && part.certificates.is_truncated_at(index) => {
-                    create_damage_error(CERTIFICATES_NAME, height)
-                }
-                // The certificate of the certified height was synced, so it is not torn.
-                Err(StorageError::Damaged { .. }) if index != certified_index => {
-                    part.certificates.write_empty_slot(index)?;
-                    continue;
-                }
-                Err(error) if error.get_unreadable_file().is_none() => return Err(error),
-                Err(error) => error,
-                Ok(_) => continue,
-            };
-            if index > 0 && history.restored.locate_height(height)?.is_none() {
-                damage.report_error(&error);
-            }
-        }
-        Ok(writer)
-    }
-
-    /// Checks `height` in `part`, and removes everything after it.
-    pub fn open_part(history: &History, part: &HistoryPart, height: Height) -> Result<Self> {
-        let totals = history.read_original_totals(height)?;
-        if height > part.base_height {
-            history.read_record(&history.read_summary(height)?)?;
-        }
-        Self::truncate_part(part, height, totals)
-    }
-
-    fn truncate_part(part: &HistoryPart, height: Height, totals: Totals) -> Result<Self> {
+        let totals = state.totals.map_or_else(|| history.read_executed_totals(height), Ok)?;
+        let last_slot = height - history.get_base_height();
         // In this order, an audit finds a complete history after each step.
-        let slot_count = part.get_slot_index(height) + 1;
-        for index in slot_count..part.certificates.read_slot_count()? {
-            if matches!(part.certificates.read_slot(index), Ok(Some(_))) {
-                part.certificates.write_empty_slot(index)?;
+        for slot in last_slot + 1..part.certificates.read_slot_count()? {
+            if matches!(part.certificates.read_slot(slot), Ok(Some(_))) {
+                part.certificates.write_empty_slot(slot)?;
             }
         }
-        part.summaries.set_slot_count(slot_count)?;
-        part.certificates.set_slot_count(slot_count)?;
-        part.records.set_length(totals.record_bytes).for_file(part.names.records)?;
-        Ok(Self {
-            totals,
-            snapshot_balance_count: None,
-            balances_root: None,
-            id: 0,
-            buffer: Vec::new(),
-        })
+        for (file, length) in part.list_files(last_slot + 1, totals.record_bytes) {
+            file.prepare_append(length)?;
+        }
+        let certified_slot = state.certified_height - history.get_base_height();
+        let first_unsynced = certified_slot.saturating_sub(MAX_CERTIFICATE_LAG_HEIGHTS);
+        let offset = first_unsynced * SlotFile::<Certificate>::SLOT_BYTES;
+        part.certificates.file.create_missing_segments(offset)?;
+        part.certificates.file.mark_unsynced(offset);
+        for slot in first_unsynced.max(1)..=last_slot {
+            match part.certificates.read_intact_slot(slot) {
+                // The certificate of the certified height was synced, so it is not torn. Clearing a
+                // slot beyond a truncation would hide that synced certificates are gone.
+                Err(StorageError::Damaged { .. })
+                    if slot != certified_slot && !part.certificates.is_truncated_at(slot) =>
+                {
+                    part.certificates.write_empty_slot(slot)?;
+                }
+                Err(error) if !error.is_data_loss() => return Err(error),
+                // This read reports the damage, unless the height has a copy.
+                Err(_) => _ = history.read_intact_certificate(history.get_base_height() + slot),
+                Ok(_) => {}
+            }
+        }
+        Ok(Self { totals, id, ..Self::default() })
+    }
+
+    /// Returns the writer of a run of copies, whose first one follows `totals`.
+    pub fn for_copies(totals: Totals) -> Self {
+        Self { source: Source::Copy, totals, ..Self::default() }
     }
 
     /// Returns the totals of the last height.
@@ -106,45 +86,50 @@ impl HistoryWriter {
         self.totals
     }
 
-    /// Writes the next height without syncing it. `ledger` is the state after the block.
+    /// Writes the next height to `slot` without syncing it. `ledger` is the state after the block.
     pub fn append_block(
         &mut self,
         history: &History,
+        slot: u64,
         block: &Block,
         batches: Vec<BatchReference>,
         execution: &Execution,
         ledger: &Ledger,
     ) -> Result<()> {
-        let balances = ledger.get_balances();
+        let (balances, part) = (ledger.get_balances(), history.get_part(self.source));
         let (header, totals) = (execution.header, &mut self.totals);
-        let (part, base_height) = (history.get_part(header.height), history.get_base_height());
-        if header.height > base_height {
+        let (height, start_offset) = (header.height, totals.record_bytes);
+        let base_height = Some(history.get_base_height()).filter(|x| *x < height).unwrap_or(0);
+        let is_copy = self.source == Source::Copy;
+        if !is_copy {
             let id_chain_offset = IdChain::count_bytes(totals.entry_count);
             (history.id_chain.write_all_at(&execution.id_chain_bytes, id_chain_offset))
                 .for_file(ID_CHAIN_NAME)?;
         }
         totals.entry_count += u64::from(header.entry_count);
         totals.batch_count += batches.len() as u64;
-        totals.chunkless_batch_count +=
-            batches.iter().filter(|batch| batch.needs_repair()).count() as u64;
-        if header.height == base_height {
-            totals.chunkless_batch_count = history.read_totals(base_height)?.chunkless_batch_count;
-        }
-        // A replay of settled entries would miss a new member or currency, and must not start
-        // below the base height.
-        let may_have_grown = ledger.get_configuration().height == header.height
+        totals.chunkless_batch_count = match is_copy {
+            true => totals.batch_count,
+            false => {
+                totals.chunkless_batch_count
+                    + batches.iter().filter(|x| x.needs_repair()).count() as u64
+            }
+        };
+        // No read of the state or the balances may need a height below the snapshot or the run.
+        let is_first = (base_height > 0 && height == base_height + 1)
+            || (is_copy && self.balances_root.is_none());
+        // A replay of settled entries would miss a new member or currency.
+        let may_have_grown = ledger.get_configuration().height == height
             && self.snapshot_balance_count != Some(balances.get_balance_count());
-        let is_snapshot = is_snapshot_due(totals, header.height, balances)
-            || may_have_grown
-            || (base_height > 0 && header.height == base_height + 1);
+        let is_snapshot = is_first || may_have_grown || is_snapshot_due(totals, height, balances);
         if is_snapshot {
-            totals.snapshot_height = header.height;
+            totals.snapshot_height = height;
             totals.snapshot_entry_count = totals.entry_count;
             self.snapshot_balance_count = Some(balances.get_balance_count());
         }
         let (account_groups, grouped_accounts) =
             AccountGroups::new(&execution.entries, balances.get_member_count());
-        let activity_base_height = ActivityChanges::select_base_height(ledger, part.base_height);
+        let activity_base_height = ActivityChanges::select_base_height(ledger, base_height);
         let mut record = BlockRecord {
             balances: is_snapshot.then(|| balances.clone()),
             account_groups,
@@ -154,26 +139,65 @@ impl HistoryWriter {
             ..BlockRecord::new(block, batches, execution, ledger, activity_base_height)
         };
         if self.balances_root.replace(header.balances_root) == Some(header.balances_root)
-            && !header.height.is_multiple_of(REPEATED_STATE_INTERVAL_HEIGHTS)
+            && !is_first
+            && !height.is_multiple_of(REPEATED_STATE_INTERVAL_HEIGHTS)
         {
             record.state_proof = None;
         }
-        part.certificates.write_empty_slot(part.get_slot_index(header.height))?;
+        part.certificates.write_empty_slot(slot)?;
         self.buffer.clear();
+        if height.is_multiple_of(history.stored_ledger_interval)
+            && start_offset >= self.next_ledger_offset
+        {
+            wire::append_value(&mut self.buffer, ledger);
+            let (length, checksum) = (self.buffer.len() as u64, XxHash3_64::oneshot(&self.buffer));
+            record.stored_ledger =
+                Some(StoredLedger { offsets: start_offset..start_offset + length, checksum });
+            self.next_ledger_offset = start_offset + length * (1 + STORED_LEDGER_AMORTIZATION);
+        }
         append_table(&mut self.buffer, execution);
-        let table_length = self.buffer.len();
+        let record_start = self.buffer.len();
         wire::append_value(&mut self.buffer, &record);
-        part.records
-            .write_all_at(&self.buffer, totals.record_bytes)
-            .for_file(part.names.records)?;
+        part.records.write_all_at(&self.buffer, start_offset).for_file(part.names.records)?;
         totals.record_bytes += self.buffer.len() as u64;
-        let summary = BlockSummary {
-            header,
-            totals: *totals,
-            record_length: (self.buffer.len() - table_length) as u32,
-            record_checksum: XxHash3_64::oneshot(&self.buffer[table_length..]),
-        };
-        part.summaries.write_slot(part.get_slot_index(header.height), &summary)
+        part.summaries
+            .write_slot(slot, &BlockSummary::new(header, *totals, &self.buffer[record_start..]))?;
+        if record.stored_ledger.is_some() {
+            self.buffer = Vec::new();
+        }
+        self.track_segments(history, slot, start_offset, &record);
+        Ok(())
+    }
+
+    /// Records the segments on which `record` depends. Its bytes start at `start_offset`.
+    fn track_segments(
+        &self,
+        history: &History,
+        slot: u64,
+        start_offset: u64,
+        record: &BlockRecord,
+    ) {
+        let part = history.get_part(self.source);
+        let log_name = if self.source == Source::Copy { COPY_LOG_NAME } else { LOG_NAME };
+        let log_indexes =
+            record.batches.iter().map(|x| x.location.get_position().get_segment_index());
+        // A batch's record may refer to the previous segment.
+        let log_indexes = BTreeSet::from_iter(log_indexes.flat_map(|x| [x.saturating_sub(1), x]));
+        let segments = [
+            (
+                part.names.records,
+                part.records.find_segments(start_offset..self.totals.record_bytes),
+            ),
+            (part.names.summaries, part.summaries.find_segments(slot)),
+            (part.names.certificates, part.certificates.find_segments(slot)),
+        ];
+        for (name, indexes) in
+            segments.into_iter().chain(log_indexes.into_iter().map(|x| (log_name, x..=x)))
+        {
+            indexes.for_each(|index| {
+                history.segment_heights.add_height(name, index, record.block.round)
+            });
+        }
     }
 }
 

@@ -14,8 +14,6 @@ use crate::{StoreConfig, StoredBatch, overflow::Overflow};
 /// A batch stays this many heights beyond its inclusion window, for peers that lag and do not yet
 /// know its height.
 const RETENTION_HEIGHTS: u64 = 32;
-/// The content of an executed batch of at most this age stays cached at any load.
-const CACHED_HEIGHTS: u64 = 16;
 /// The number of batch locations that memory holds for each block.
 const BATCHES_PER_BLOCK: usize = 32;
 
@@ -31,6 +29,8 @@ pub struct PendingItems {
     executed_ids: VecDeque<BatchId>,
     cached_bytes: usize,
     capacity_bytes: usize,
+    /// The content of an executed batch of at most this age stays cached at any load.
+    cached_height_count: u64,
 }
 
 impl PendingItems {
@@ -45,6 +45,7 @@ impl PendingItems {
             executed_ids,
             cached_bytes: 0,
             capacity_bytes: config.pending_cache_bytes,
+            cached_height_count: config.min_cached_block_count as u64 * 2 / 3,
         }
     }
 
@@ -105,7 +106,7 @@ impl PendingItems {
     ///
     /// Executed batches stay cached for lagging peers, but only while the cache is under half full.
     /// Otherwise they would displace new batches, which the executor would have to read from disk.
-    /// Those older than [`CACHED_HEIGHTS`] stay only while it is under a sixteenth full.
+    /// Those older than `cached_height_count` stay only while it is under a sixteenth full.
     pub fn prune(&mut self, height: Height, batch_ids: &[BatchId]) -> Vec<Arc<HashedBatch>> {
         while let Some(entry) = self.blocks.first_entry()
             && entry.key().round <= height
@@ -122,7 +123,8 @@ impl PendingItems {
             contents.extend(entry.remove().cached);
         }
         self.executed_ids.extend(batch_ids);
-        let get_limit_bytes = |id: &BatchId| match id.name.round + CACHED_HEIGHTS < height {
+        let get_limit_bytes = |id: &BatchId| match id.name.round + self.cached_height_count < height
+        {
             true => self.capacity_bytes / 16,
             false => self.capacity_bytes / 2,
         };

@@ -1,4 +1,5 @@
-//! Takes missing chunks from the logs of this validator's earlier disks.
+//! Takes missing chunks from the logs of this validator's earlier disks, and from its own logs once
+//! their locations are lost.
 //!
 //! A network restart may have abandoned the blocks of an earlier disk, and later ones reuse their
 //! sequence numbers. So a chunk counts only if its batch's digest or its bundle's root matches.
@@ -6,10 +7,10 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     iter,
-    ops::ControlFlow,
+    ops::{ControlFlow, Range},
 };
 
-use pelham_storage::{LogPosition, LogReader};
+use pelham_storage::{LogPosition, LogReader, Series, StorageError};
 use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, HashedBatch, Height};
 
 use super::{CHUNK_LOG_NAME, ChunkRepair, RepairedBatch, are_chunks_valid};
@@ -18,7 +19,7 @@ use crate::{
     batch_record::{RecordedBatch, read_batches},
     decode_batch_record_id,
     error::Result,
-    history::BlockSummary,
+    history::{BlockSummary, Source},
 };
 
 /// The logs that hold chunks.
@@ -31,37 +32,86 @@ const MAX_CACHED_HEIGHTS: usize = 1024;
 type ChunklessBatches = BTreeMap<Height, BTreeMap<BatchId, u64>>;
 
 impl ChunkRepair<'_> {
-    /// Stores the chunks of the executed heights up to `last_height` that `log` holds from `position`
-    /// on. `log_name` is one of [`CHUNK_LOG_NAMES`]. Returns the number of batches that lacked them.
+    /// Searches the next segment of the own logs for the chunks whose locations damage has destroyed.
+    /// Returns false if there is none. The peers provide what it cannot read.
+    pub fn import_own_segment(&self) -> Result<bool> {
+        let (store, mut segments) = (self.store, self.files.import_segments.lock());
+        if segments.is_empty() && !store.damage.has_heights() {
+            let heights = std::mem::take(&mut store.damage.report.lock().unlocated);
+            for name in CHUNK_LOG_NAMES.into_iter().filter(|_| !heights.is_empty()) {
+                let Ok(log) = self.get_own_log(name) else { continue };
+                let is_needed = |index: &u32| {
+                    let file_name = Series::from_log_name(name).get_file_name(*index);
+                    let found = store.history.segment_heights.find_heights(&file_name);
+                    found.iter().any(|range| heights.overlaps(range))
+                };
+                let indexes = 0..=log.get_synced_position().get_segment_index();
+                segments.extend(indexes.filter(is_needed).map(|index| (name, index)));
+            }
+        }
+        let Some((name, index)) = segments.pop() else { return Ok(false) };
+        let log = self.get_own_log(name)?;
+        let [start, end] = [index, index + 1].map(LogPosition::from_segment_index);
+        let positions = start..end.min(log.get_synced_position());
+        match self.import_chunks(name, log, positions, store.get_checkpoint_height()) {
+            Err(StoreError::Storage(
+                error @ (StorageError::Damaged { .. }
+                | StorageError::Archive(_)
+                | StorageError::NotBackfilled),
+            )) => {
+                tracing::warn!("{error}; the peers provide the chunks that follow");
+            }
+            result => _ = result?,
+        }
+        Ok(true)
+    }
+
+    fn get_own_log(&self, name: &str) -> Result<&LogReader> {
+        if name == LOG_NAME {
+            self.store.get_log(Source::Executed)
+        } else {
+            Ok(self.files.log.get_reader()?)
+        }
+    }
+
+    /// Stores the chunks of the executed heights up to `last_height` that `log` holds at `positions`.
+    /// `log_name` is one of [`CHUNK_LOG_NAMES`]. Returns the number of batches that lacked them.
     pub fn import_chunks(
         &self,
         log_name: &str,
         log: &LogReader,
-        mut position: LogPosition,
+        Range { start: mut position, end }: Range<LogPosition>,
         last_height: Height,
     ) -> Result<usize> {
         let end_sequence = self.store.history.read_totals(last_height)?.batch_count;
         let (mut cache, mut imported_count) = (ChunklessBatches::new(), 0);
-        while position < log.get_synced_position() {
+        while position < end {
             let (mut repaired, mut logged, mut scanned_bytes) = (Vec::new(), Vec::new(), 0);
-            position = log.scan(position, |location, record| {
+            let result = log.scan(position, |location, record| {
                 if log_name == CHUNK_LOG_NAME {
                     let decoded = borsh::from_slice(record);
-                    repaired.extend(
-                        decoded.map(|(sequence, chunks)| RepairedBatch { sequence, chunks }),
-                    );
+                    repaired.extend(decoded.map(|(sequence, chunks)| RepairedBatch {
+                        height: 0,
+                        sequence,
+                        chunks,
+                    }));
                 } else if let Some((id, true)) = decode_batch_record_id(record) {
                     logged.push(StoredBatch { id, location, has_chunks: true, cached: None });
                 }
                 scanned_bytes += record.len();
-                if scanned_bytes < STEP_BYTES {
+                if scanned_bytes < STEP_BYTES && location.get_end_position() < end {
                     ControlFlow::Continue(())
                 } else {
                     ControlFlow::Break(())
                 }
+            });
+            // A failed read is no failed write, after which the caller would have to stop.
+            position = result.map_err(|error| match error {
+                StorageError::Io { file, cause } => StorageError::damaged(&file, cause.to_string()),
+                error => error,
             })?;
             for batch in &logged {
-                let Some(sequence) =
+                let Some((height, sequence)) =
                     self.find_chunkless_batch(&batch.id, last_height, &mut cache)?
                 else {
                     continue;
@@ -74,7 +124,7 @@ impl ChunkRepair<'_> {
                         // bundles at the same location.
                         if HashedBatch::new(&self.store.network.id, content).id == batch.id {
                             let chunks = chunks.into_iter().map(Some).collect();
-                            repaired.push(RepairedBatch { sequence, chunks });
+                            repaired.push(RepairedBatch { height, sequence, chunks });
                         }
                     }
                     // The record refers to the previous segment, which is damaged or absent.
@@ -83,8 +133,7 @@ impl ChunkRepair<'_> {
                 }
             }
             repaired.retain(|&RepairedBatch { sequence, .. }| {
-                sequence < end_sequence
-                    && matches!(self.files.locations.read_slot(sequence), Ok(None))
+                sequence < end_sequence && !self.files.has_chunks(sequence)
             });
             if log_name == CHUNK_LOG_NAME {
                 repaired = self.select_verified_batches(repaired, last_height)?;
@@ -97,7 +146,7 @@ impl ChunkRepair<'_> {
     }
 
     /// Returns those of `batches` whose chunks all match the executed batch of their sequence
-    /// number. The verdict of a bad encoding cannot be verified, so the peers provide it.
+    /// number, with their heights. The verdict of a bad encoding cannot be verified, so the peers provide it.
     fn select_verified_batches(
         &self,
         mut batches: Vec<RepairedBatch>,
@@ -121,23 +170,23 @@ impl ChunkRepair<'_> {
                 |x: &RepairedBatch| stored[(x.sequence - first_sequence) as usize].clone();
             let contents = self
                 .store
-                .load_batches(header.height, &Vec::from_iter(group.iter().map(find_stored)))?;
+                .load_batches(&summary, &Vec::from_iter(group.iter().map(find_stored)))?;
             for (batch, content) in group.into_iter().zip(contents) {
                 if are_chunks_valid(network, *own_index, &content.batch.bundles, &batch.chunks) {
-                    verified.push(batch);
+                    verified.push(RepairedBatch { height: header.height, ..batch });
                 }
             }
         }
         Ok(verified)
     }
 
-    /// Returns the sequence number of the batch `id`, if a height up to `last_height` includes it.
+    /// Returns the height and the sequence number of the batch `id`, if a height up to `last_height` includes it.
     fn find_chunkless_batch(
         &self,
         id: &BatchId,
         last_height: Height,
         cache: &mut ChunklessBatches,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<(Height, u64)>> {
         if cache.len() > MAX_CACHED_HEIGHTS {
             cache.clear();
         }
@@ -152,7 +201,7 @@ impl ChunkRepair<'_> {
                 entry.insert(chunkless.map(|(batch, sequence)| (batch.id, sequence)).collect());
             }
             if let Some(sequence) = cache[&height].get(id) {
-                return Ok(Some(*sequence));
+                return Ok(Some((height, *sequence)));
             }
         }
         Ok(None)

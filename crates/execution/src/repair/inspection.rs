@@ -9,14 +9,15 @@ use pelham_storage::{FileSystem, LogLocation, LogReader, Result, StorageError};
 use pelham_types::Height;
 
 use super::{
-    CHUNK_LOG_NAME, LOCATIONS_NAME, Progress, RepairQueue, decode_record, read_replay_position,
+    CHUNK_LOG_NAME, ChunkLocation, LOCATIONS_NAME, Progress, RepairQueue, decode_record,
+    read_replay_position,
 };
 use crate::slot_file::SlotFile;
 
 /// The repair files of a validator.
 pub struct RepairedChunks {
     queue: RepairQueue,
-    locations: SlotFile<LogLocation>,
+    locations: SlotFile<ChunkLocation>,
     file_system: Arc<dyn FileSystem>,
     /// Opened on first use, because a running validator creates the log with its first repair.
     reader: Mutex<Option<LogReader>>,
@@ -58,7 +59,8 @@ impl RepairedChunks {
 
     /// Returns the chunks of the batch `sequence`, or `None` if it has not been repaired.
     pub fn read_chunks(&self, sequence: u64) -> Result<Option<Vec<Option<Chunk>>>> {
-        let Some(location) = self.locations.read_intact_slot(sequence)? else { return Ok(None) };
+        let location = self.locations.read_intact_slot(sequence)?.filter(|x| !x.is_unreadable);
+        let Some(ChunkLocation { record: location, .. }) = location else { return Ok(None) };
         let record = self.open_reader(location)?.read(location)?;
         decode_record(sequence, &record).map(Some)
     }

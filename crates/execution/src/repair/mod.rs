@@ -9,14 +9,14 @@ mod inspection;
 mod planning;
 mod queue;
 
-use std::sync::{Arc, OnceLock};
+use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use pelham_crypto::erasure::Chunk;
 use pelham_storage::{
-    ArchiveFailure, FileSystem, Log, LogLocation, LogPosition, LogReader, StorageError,
-    set_aside_files, state_file,
+    FileSystem, Log, LogLocation, LogPosition, PAGE_BYTES, StorageError, set_aside_files,
+    state_file,
 };
 use pelham_types::{Bundle, Height, Network, ValidatorIndex, wire};
 
@@ -24,8 +24,11 @@ pub use self::import::CHUNK_LOG_NAMES;
 pub use self::inspection::RepairedChunks;
 use self::queue::RepairQueue;
 use crate::{
-    DamageReport, PayloadCommitment, ResponseBudget, Store,
+    PayloadCommitment, ResponseBudget, Store,
+    auxiliary_log::AuxiliaryLog,
     error::Result,
+    height_set::HeightSet,
+    history::History,
     rebuild::{list_files, remove_files},
     slot_file::{SlotFile, SlotValue},
 };
@@ -37,6 +40,8 @@ pub const LOCATIONS_NAME: &str = "store.repair.locations";
 pub const PROGRESS_NAME: &str = "store.repair.progress";
 /// The version of the repair files. Version 2 has appended the number of slots to the progress.
 const FORMAT_VERSION: u32 = 2;
+/// The highest height with lost chunks is rounded up to this, so that it is rarely saved.
+const LOSS_INTERVAL_HEIGHTS: u64 = 64;
 
 /// An executed batch of which this validator has no chunks.
 #[derive(Clone, Debug)]
@@ -52,6 +57,8 @@ pub struct MissingBatch {
 /// This validator's chunks of a [`MissingBatch`].
 #[derive(Clone, Debug)]
 pub struct RepairedBatch {
+    /// Equals [`MissingBatch::height`].
+    pub height: Height,
     /// Equals [`MissingBatch::sequence`].
     pub sequence: u64,
     /// The chunk of each bundle, or `None` if its debtor signed a bad encoding.
@@ -79,11 +86,19 @@ impl Progress {
     }
 }
 
+/// The record of a batch's repaired chunks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct ChunkLocation {
+    record: LogLocation,
+    /// Such a batch counts as unrepaired. Reads still try its record, because an object may return.
+    is_unreadable: bool,
+}
+
 #[derive(Debug)]
 struct Writer {
-    /// `None` until the first repair, so that most validators never allocate a segment.
-    log: Option<Log>,
     saved_progress: Progress,
+    /// Whether a location has become unreadable since that was saved.
+    has_unsynced_marks: bool,
     /// Whether a sync of the locations has failed. A later one would succeed without their data.
     is_poisoned: bool,
 }
@@ -99,240 +114,247 @@ pub struct ChunkRepair<'a> {
 #[derive(Debug)]
 pub struct Repair {
     file_system: Arc<dyn FileSystem>,
-    segment_bytes: Option<u32>,
-    locations: SlotFile<LogLocation>,
-    reader: OnceLock<LogReader>,
+    pub log: AuxiliaryLog,
+    locations: SlotFile<ChunkLocation>,
     writer: Mutex<Writer>,
     queue: Mutex<RepairQueue>,
+    /// The segments of the own logs that remain to be searched for chunks without a location.
+    import_segments: Mutex<Vec<(&'static str, u32)>>,
 }
 
 impl SlotValue for LogLocation {
     const ENCODED_BYTES: usize = Self::ENCODED_BYTES;
 }
 
+impl SlotValue for ChunkLocation {
+    const ENCODED_BYTES: usize = LogLocation::ENCODED_BYTES;
+}
+
+/// The flag is the highest bit of the record's length.
+impl BorshSerialize for ChunkLocation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flagged_length = self.record.get_length() as u32 | u32::from(self.is_unreadable) << 31;
+        (self.record.get_position(), flagged_length).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ChunkLocation {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (position, flagged_length) = <(LogPosition, u32)>::deserialize_reader(reader)?;
+        let record = borsh::from_slice(&wire::to_bytes(&(position, flagged_length & !(1 << 31))))?;
+        Ok(Self { record, is_unreadable: flagged_length >> 31 == 1 })
+    }
+}
+
 impl Repair {
-    /// Opens the files. If they are damaged, they are set aside, and all repairs start again.
+    /// Opens the files, and reports to `history` the heights whose chunks they may have lost.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         executed_height: Height,
         segment_bytes: Option<u32>,
-        damage: &DamageReport,
+        history: &History,
     ) -> Result<Self> {
-        let has_log = !Log::list_files(&*file_system, CHUNK_LOG_NAME)?.is_empty();
-        if has_log && list_files(&*file_system, |name| name == LOCATIONS_NAME)?.is_empty() {
-            damage.report_error(&StorageError::damaged(LOCATIONS_NAME, "it is missing"));
-            damage.save_report()?;
-        }
-        let open_files = || Self::open_files(file_system.clone(), executed_height, segment_bytes);
-        let repair = match open_files().map_err(StorageError::treat_missing_as_damaged) {
-            Err(error @ StorageError::Damaged { .. }) => {
-                damage.report_error(&error);
-                damage.forget_restored_files(REPAIR_PREFIX)?;
-                Self::discard_files(&*file_system)?;
-                open_files()?
-            }
-            result => result?,
+        let report_heights = |heights: Range<Height>, name, reason| {
+            let cause = StorageError::damaged(name, reason);
+            history.damage.report_heights(&HeightSet::from_iter([heights]), Some(name), &cause);
+            history.damage.save_report()
         };
-        if repair.locations.read_slot_count()? < repair.writer.lock().saved_progress.slot_count {
-            damage.report_error(&StorageError::damaged(LOCATIONS_NAME, "it is truncated"));
-            damage.save_report()?;
+        let (saved_progress, log) = (
+            Progress::read_file(&*file_system),
+            AuxiliaryLog::new(file_system.clone(), CHUNK_LOG_NAME, segment_bytes),
+        );
+        let mut progress = match &saved_progress {
+            Err(error) if error.is_data_loss() => {
+                report_heights(1..executed_height + 1, PROGRESS_NAME, "its copy is unusable too")?;
+                Progress::default()
+            }
+            Err(_) => return Err(saved_progress.expect_err("it is an error").into()),
+            Ok(progress) => progress.clone(),
+        };
+        // Heights that are executed again may lack other chunks than before the crash, so the
+        // saved queue must not cover them at the next start either.
+        progress.queue.truncate(executed_height);
+        let locations = SlotFile::open(file_system.clone(), LOCATIONS_NAME)?;
+        let mut slot_count = locations.read_slot_count()?;
+        if log.open_writer(progress.log_position, history)? {
+            // A crash may have kept the segments of these heights from being recorded.
+            for heights in progress.queue.list_heights(executed_height).iter() {
+                report_heights(heights.clone(), CHUNK_LOG_NAME, "its end is unusable")?;
+            }
         }
-        Ok(repair)
+        if locations.prepare_append(slot_count)? {
+            slot_count = slot_count
+                .saturating_sub(PAGE_BYTES as u64 / SlotFile::<ChunkLocation>::SLOT_BYTES + 1);
+        }
+        if slot_count < progress.slot_count {
+            let heights =
+                history.find_heights(slot_count..progress.slot_count, executed_height, |x| {
+                    x.batch_count
+                });
+            report_heights(heights, LOCATIONS_NAME, "it is truncated")?;
+        }
+        (progress.log_position, progress.slot_count) =
+            (log.sync_records()?, locations.read_slot_count()?.min(progress.slot_count));
+        if saved_progress.ok().as_ref() != Some(&progress) {
+            locations.sync_data()?;
+            state_file::write_with_copy(&*file_system, PROGRESS_NAME, FORMAT_VERSION, &progress)?;
+        }
+        Ok(Self {
+            file_system,
+            log,
+            locations,
+            queue: Mutex::new(progress.queue.clone()),
+            writer: Mutex::new(Writer {
+                saved_progress: progress,
+                has_unsynced_marks: false,
+                is_poisoned: false,
+            }),
+            import_segments: Mutex::default(),
+        })
     }
 
     /// Sets aside the files, which must not be open. Without a log they are removed.
     pub fn discard_files(file_system: &dyn FileSystem) -> pelham_storage::Result<()> {
         let log_names = Log::list_files(file_system, CHUNK_LOG_NAME)?;
-        let is_other_file = |name: &str| [LOCATIONS_NAME, PROGRESS_NAME].contains(&name);
+        let is_other_file = |name: &str| name == LOCATIONS_NAME || name.starts_with(PROGRESS_NAME);
         if log_names.is_empty() {
             return remove_files(file_system, is_other_file);
         }
         // No crash may leave the locations without their log.
-        let mut names = list_files(file_system, is_other_file)?;
-        names.splice(names.len().min(1)..names.len().min(1), log_names);
+        let names = [list_files(file_system, is_other_file)?, log_names].concat();
         set_aside_files(file_system, REPAIR_PREFIX, &names)
     }
 
-    /// Returns false until the first repair.
-    pub fn has_log(&self) -> bool {
-        self.reader.get().is_some()
+    /// Returns the record of the batch `sequence`, unless it counts as unrepaired.
+    fn locate_chunks(&self, sequence: u64) -> Result<Option<LogLocation>> {
+        Ok(self.locations.read_slot(sequence)?.filter(|x| !x.is_unreadable).map(|x| x.record))
     }
 
-    fn open_files(
-        file_system: Arc<dyn FileSystem>,
-        executed_height: Height,
-        segment_bytes: Option<u32>,
-    ) -> pelham_storage::Result<Self> {
-        let mut progress = Progress::read_file(&*file_system)?;
-        let position = progress.log_position;
-        let locations = SlotFile::open(file_system.clone(), LOCATIONS_NAME)?;
-        let is_unused = position == LogPosition::START && locations.read_slot_count()? == 0;
-        let mut log = match Log::open(file_system.clone(), CHUNK_LOG_NAME, position, |_, _| ()) {
-            Err(StorageError::Missing { .. }) if is_unused => None,
-            result => Some(result?.resize_segments(segment_bytes)?),
-        };
-        log.iter_mut().try_for_each(Log::end_oversized_segment)?;
-        // Heights that are executed again may lack other chunks than before the crash, so the
-        // saved queue must not cover them at the next start either.
-        let saved_queue = progress.queue.clone();
-        progress.queue.truncate(executed_height);
-        if progress.queue != saved_queue {
-            state_file::write_value(&*file_system, PROGRESS_NAME, FORMAT_VERSION, &progress)?;
-        }
-        Ok(Self {
-            locations,
-            file_system,
-            segment_bytes,
-            reader: log.as_ref().map_or_else(OnceLock::new, |log| log.get_reader().into()),
-            queue: Mutex::new(progress.queue.clone()),
-            writer: Mutex::new(Writer { log, saved_progress: progress, is_poisoned: false }),
-        })
+    /// Returns whether the batch `sequence` counts as repaired.
+    pub fn has_chunks(&self, sequence: u64) -> bool {
+        matches!(self.locate_chunks(sequence), Ok(Some(_)))
     }
 
-    /// Returns the repaired chunks of the batch `sequence` of `height`, or an empty list. A batch
-    /// whose chunks have been damaged is queued again, and gives an error once.
-    pub fn read_chunks(
-        &self,
-        height: Height,
-        sequence: u64,
-        budget: &mut ResponseBudget,
-    ) -> Result<Vec<Option<Chunk>>> {
-        if self.locate_chunks(sequence)?.is_none() && self.queue.lock().contains_height(height) {
-            return Ok(Vec::new());
-        }
-        // A repair writes the location before it finishes the height, so this read cannot miss it.
-        let error = match self.locate_chunks(sequence)? {
-            None => StorageError::damaged(LOCATIONS_NAME, format!("slot {sequence} is invalid")),
-            Some(location) if !budget.try_spend(location.get_length()) => return Ok(Vec::new()),
-            Some(location) => match self.read_record(sequence, location) {
-                // The object may return. The archive's scan decides whether to replace it.
-                Err(StorageError::Archive(ArchiveFailure::Damaged { .. })) => return Ok(Vec::new()),
-                Err(error) if error.get_unreadable_file().is_some() => {
-                    self.forget_chunks(sequence)?;
-                    error
-                }
-                result => return Ok(result?),
-            },
-        };
-        self.requeue_height(height);
-        Err(error.into())
-    }
-
-    /// Returns the chunks of the batch `sequence`, which are at `location`.
-    pub fn read_record(
-        &self,
-        sequence: u64,
-        location: LogLocation,
-    ) -> pelham_storage::Result<Vec<Option<Chunk>>> {
-        let record = match self.reader.get().map(|reader| reader.read(location)) {
-            None | Some(Err(StorageError::InvalidRequest { .. })) => Default::default(),
-            Some(result) => result?,
-        };
-        decode_record(sequence, &record)
-    }
-
-    /// Makes the batch `sequence` count as unrepaired. Returns whether other batches have lost their
-    /// locations too, because they shared an unreadable page.
-    pub fn forget_chunks(&self, sequence: u64) -> Result<bool> {
+    /// Makes the batch `sequence` count as unrepaired, unless it has another location than `location`.
+    fn mark_unreadable(&self, sequence: u64, location: Option<ChunkLocation>) -> Result<()> {
         let mut writer = self.writer.lock();
-        let has_cleared_page = self.locations.clear_unreadable_slot(sequence)?;
-        self.locations.write_empty_slot(sequence)?;
-        self.sync_locations(&mut writer).map(|()| has_cleared_page)
-    }
-
-    pub fn get_reader(&self) -> Option<&LogReader> {
-        self.reader.get()
-    }
-
-    /// Writes the slot of the chunk log's `record` again if it is erased or damaged. Returns whether
-    /// it was.
-    pub fn restore_location(
-        &self,
-        location: LogLocation,
-        record: &[u8],
-    ) -> pelham_storage::Result<bool> {
-        let Some(sequence) = record.first_chunk().copied().map(u64::from_le_bytes) else {
-            return Ok(false);
-        };
-        let _writer = self.writer.lock();
-        let is_lost = match self.locations.read_intact_slot(sequence) {
-            Ok(None) => self.locations.is_blank(sequence)?,
-            Err(StorageError::Damaged { .. }) => true,
-            result => result.map(|_| false)?,
-        };
-        if is_lost {
-            self.locations.write_slot(sequence, &location)?;
+        writer.has_unsynced_marks = true;
+        // The other batches of a cleared page are at neighboring heights, which become suspect too.
+        self.locations.clear_unreadable_slot(sequence)?;
+        match location.filter(|x| self.locations.read_slot(sequence).is_ok_and(|y| y == Some(*x))) {
+            Some(x) => Ok(self
+                .locations
+                .write_slot(sequence, &ChunkLocation { is_unreadable: true, ..x })?),
+            None => Ok(()),
         }
-        Ok(is_lost)
     }
 
-    fn sync_locations(&self, writer: &mut Writer) -> Result<()> {
-        if writer.is_poisoned {
-            return Err(StorageError::Poisoned { file: LOCATIONS_NAME.into() }.into());
-        }
-        Ok(self.locations.sync_data().inspect_err(|_| writer.is_poisoned = true)?)
-    }
-
-    pub fn requeue_height(&self, height: Height) {
-        self.queue.lock().requeue_height(height);
-    }
-
-    pub fn locate_chunks(&self, sequence: u64) -> Result<Option<LogLocation>> {
-        Ok(self.locations.read_slot(sequence)?)
+    pub fn requeue_heights(&self, heights: Range<Height>) {
+        self.queue.lock().requeue_heights(heights);
     }
 
     /// Returns the position from which a restart replays the chunk log.
     pub fn get_replay_position(&self) -> LogPosition {
         self.writer.lock().saved_progress.log_position
     }
+}
 
-    pub fn close_segments(&self) {
-        self.reader.get().into_iter().for_each(LogReader::close_segments);
+impl ChunkRepair<'_> {
+    /// Returns the repaired chunks of the batch `sequence` of `height`, or an empty list. A batch
+    /// whose chunks have been lost is queued again, and gives an error once.
+    pub(crate) fn read_chunks(
+        &self,
+        height: Height,
+        sequence: u64,
+        budget: &mut ResponseBudget,
+    ) -> Result<Vec<Option<Chunk>>> {
+        let Self { store, files } = self;
+        let read_location = || files.locations.read_slot(sequence);
+        let is_queued = || files.queue.lock().contains_height(height);
+        if matches!(read_location(), Ok(None)) && is_queued() {
+            return Ok(Vec::new());
+        }
+        // A repair writes the location before it finishes the height, so this read cannot miss it.
+        let (location, result) = match read_location() {
+            Ok(Some(x)) if !budget.try_spend(x.record.get_length()) => return Ok(Vec::new()),
+            Ok(Some(x)) => {
+                let record = files.log.get_reader().and_then(|log| log.read(x.record));
+                (Some(x), record.and_then(|record| decode_record(sequence, &record)))
+            }
+            Ok(None) => (
+                None,
+                Err(StorageError::damaged(LOCATIONS_NAME, format!("slot {sequence} is invalid"))),
+            ),
+            Err(error) => (None, Err(error)),
+        };
+        if result.is_err() && location.is_some_and(|x| x.is_unreadable) && is_queued() {
+            return Ok(Vec::new());
+        }
+        let result = store.watch_log_read(height, result.map_err(Into::into));
+        if result.as_ref().is_err_and(crate::StoreError::is_data_loss) {
+            files.mark_unreadable(sequence, location)?;
+            files.requeue_heights(height..height + 1);
+            store.damage.update_report(|report| {
+                report.record_loss(
+                    height.next_multiple_of(LOSS_INTERVAL_HEIGHTS).min(store.get_executed_height()),
+                );
+                report.unlocated.extend(location.is_none().then_some(height..height + 1));
+            });
+        }
+        result
     }
 
-    fn write_chunks(&self, batches: &[RepairedBatch]) -> Result<()> {
-        let mut writer = self.writer.lock();
-        let log = match &mut writer.log {
-            Some(log) => log,
-            absent => absent.insert(Log::create_with_segment_size(
-                self.file_system.clone(),
-                CHUNK_LOG_NAME,
-                self.segment_bytes.unwrap_or(Log::DEFAULT_SEGMENT_BYTES),
-            )?),
-        };
-        self.reader.get_or_init(|| log.get_reader());
-        let append_batch = |RepairedBatch { sequence, chunks }: &RepairedBatch| {
+    /// Durably stores chunks that the caller has recomputed and checked against their roots.
+    pub fn write_repaired_chunks(&self, batches: &[RepairedBatch]) -> Result<()> {
+        let Self { store, files } = self;
+        if batches.is_empty() {
+            return Ok(());
+        }
+        let (writer, mut log) = (files.writer.lock(), files.log.lock_writer()?);
+        let append_batch = |RepairedBatch { sequence, chunks, .. }: &RepairedBatch| {
             log.append_with(|buffer| wire::append_value(buffer, &(sequence, chunks)))
         };
-        let locations: Vec<_> = batches.iter().map(append_batch).collect();
-        log.sync()?;
-        for (batch, location) in batches.iter().zip(&locations) {
-            self.locations.write_slot(batch.sequence, location)?;
+        let records: Vec<_> = batches.iter().map(append_batch).collect();
+        let end_index = log.sync()?.get_position().get_segment_index();
+        for (batch, record) in batches.iter().zip(records) {
+            self.track_segment(batch.height, record);
+            files
+                .locations
+                .write_slot(batch.sequence, &ChunkLocation { record, is_unreadable: false })?;
         }
-        Ok(())
+        let can_seal_segment = end_index > writer.saved_progress.log_position.get_segment_index();
+        drop((log, writer));
+        store.chunk_caches.invalidate_absences();
+        if can_seal_segment { self.save_repair_progress() } else { Ok(()) }
     }
 
-    /// Saves the progress if the log has entered another segment, so that the earlier ones can move.
-    fn seal_complete_segments(&self) -> Result<()> {
-        let end_position = self.writer.lock().log.as_ref().map(Log::get_end_position);
-        let replay_index = self.get_replay_position().get_segment_index();
-        match end_position.is_some_and(|end| end.get_segment_index() > replay_index) {
-            true => self.save_progress(),
-            false => Ok(()),
-        }
+    fn track_segment(&self, height: Height, record: LogLocation) {
+        let index = record.get_position().get_segment_index();
+        self.store.history.segment_heights.add_height(CHUNK_LOG_NAME, index, height);
     }
 
-    fn save_progress(&self) -> Result<()> {
-        let mut writer = self.writer.lock();
+    /// Saves which heights are finished, so that a restart does not examine them again.
+    pub fn save_repair_progress(&self) -> Result<()> {
+        let files = self.files;
+        let mut writer = files.writer.lock();
         let progress = Progress {
-            queue: self.queue.lock().clone(),
-            log_position: writer.log.as_ref().map_or(LogPosition::START, Log::get_end_position),
-            slot_count: self.locations.read_slot_count()?,
+            queue: files.queue.lock().clone(),
+            log_position: files.log.sync_records()?,
+            slot_count: files.locations.read_slot_count()?,
         };
-        if progress != writer.saved_progress || writer.is_poisoned {
-            self.sync_locations(&mut writer)?;
-            state_file::write_value(&*self.file_system, PROGRESS_NAME, FORMAT_VERSION, &progress)?;
-            writer.saved_progress = progress;
+        if writer.is_poisoned {
+            return Err(StorageError::Poisoned { file: LOCATIONS_NAME.into() }.into());
+        }
+        if progress != writer.saved_progress || writer.has_unsynced_marks {
+            files.locations.sync_data().inspect_err(|_| writer.is_poisoned = true)?;
+            self.store.history.segment_heights.save_heights()?;
+            state_file::write_with_copy(
+                &*files.file_system,
+                PROGRESS_NAME,
+                FORMAT_VERSION,
+                &progress,
+            )?;
+            (writer.saved_progress, writer.has_unsynced_marks) = (progress, false);
         }
         Ok(())
     }

@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use pelham_storage::LogLocation;
 use pelham_types::Height;
 
-use super::{CHUNK_LOG_NAME, ChunkRepair, MissingBatch, RepairedBatch};
+use super::{ChunkRepair, MissingBatch};
 use crate::{
     PayloadCommitment,
     error::Result,
@@ -14,6 +13,8 @@ use crate::{
 
 /// The most heights that one call examines.
 const MAX_PLANNED_HEIGHTS: usize = 256;
+
+type CandidateCounter = fn(&Totals) -> u64;
 
 impl ChunkRepair<'_> {
     /// Returns the number of executed batches that await chunk repair. A height counts in full
@@ -29,31 +30,25 @@ impl ChunkRepair<'_> {
         end_height: Height,
         excluded_heights: &BTreeSet<Height>,
     ) -> Result<u64> {
-        let queue = self.files.queue.lock().clone();
-        let excluded_heights = excluded_heights | queue.get_complete_heights();
-        let count_candidates = self.build_candidate_counter();
-        let count_batches = |heights: Range<Height>| -> Result<u64> {
-            let before = count_candidates(self.store.history.read_totals(heights.start - 1)?);
-            Ok(count_candidates(self.store.history.read_totals(heights.end - 1)?)
-                .saturating_sub(before))
-        };
-        let count_included = |heights: Range<Height>| {
-            let excluded = Vec::from_iter(excluded_heights.range(heights.clone()).copied());
-            let runs = excluded.chunk_by(|left, right| left + 1 == *right);
-            let excluded_count: Result<u64> =
-                runs.map(|run| count_batches(run[0]..run[0] + run.len() as u64)).sum();
-            Ok(count_batches(heights)?.saturating_sub(excluded_count?))
-        };
-        (queue.iter_ranges(self.store.get_executed_height()))
-            .filter(|heights| heights.start < end_height)
-            .map(|heights| count_included(heights.start..heights.end.min(end_height)))
-            .sum()
+        let mut heights = self.files.queue.lock().list_heights(self.store.get_executed_height());
+        excluded_heights.iter().for_each(|&height| heights.remove(height..height + 1));
+        let (history, mut count) = (&self.store.history, 0);
+        for mut heights in heights.iter_within(1..end_height) {
+            while !heights.is_empty() {
+                let (start, count_candidates) = self.select_candidate_counter(heights.clone());
+                let before = count_candidates(&history.read_totals(start - 1)?);
+                count +=
+                    count_candidates(&history.read_totals(heights.end - 1)?).saturating_sub(before);
+                heights.end = start;
+            }
+        }
+        Ok(count)
     }
 
     /// Removes those of `heights` that a plan has found to need no repair.
     pub fn retain_unrepaired_heights(&self, heights: &mut BTreeSet<Height>) {
-        let queue = self.files.queue.lock().clone();
-        heights.retain(|x| queue.contains_height(*x) && !queue.get_complete_heights().contains(x));
+        let queue = self.files.queue.lock();
+        heights.retain(|height| queue.contains_height(*height));
     }
 
     /// Returns the next batches to repair, until their bundles' total weight reaches
@@ -65,105 +60,83 @@ impl ChunkRepair<'_> {
         let remaining_bytes = self.store.config.get_max_step_bytes();
         let mut plan =
             Plan { batches: Vec::new(), remaining_weight: weight_limit, remaining_bytes };
-        let mut heights = 0..0;
         // The heights below a snapshot wait until all of them are backfilled.
         let missing = self.store.get_missing_heights();
-        let first_height = if missing.is_empty() { 1 } else { missing.end };
+        let mut bounds = if missing.is_empty() { 1 } else { missing.end }..Height::MAX;
+        let mut has_resumed = false;
         for _ in 0..MAX_PLANNED_HEIGHTS {
-            if plan.batches.is_empty() {
-                let Some(range) = queue.get_current_range() else { break };
-                heights = range.start.max(first_height)..range.end;
-                if heights.is_empty() {
-                    queue.postpone_from(0);
+            let Some(mut heights) = queue.find_pending_range(bounds.clone()) else {
+                if !plan.batches.is_empty() || std::mem::replace(&mut has_resumed, true) {
                     break;
                 }
+                queue.resume_postponed_heights();
+                bounds.end = Height::MAX;
+                continue;
+            };
+            let count_candidates;
+            (heights.start, count_candidates) = self.select_candidate_counter(heights.clone());
+            let summary = self.find_last_chunkless(heights.clone(), count_candidates);
+            let summary = summary.inspect_err(|_| queue.postpone_heights(heights.clone()))?;
+            bounds.end = summary.map_or(heights.start, |summary| summary.header.height);
+            if let Some(summary) = summary {
+                let (planned_count, height) = (plan.batches.len(), bounds.end);
+                (self.plan_height(&summary, &mut plan))
+                    .inspect_err(|_| queue.postpone_heights(height..heights.end))?;
+                heights.start = height + u64::from(plan.batches.len() > planned_count);
             }
-            let summary = self.store.detect_damage(|| self.find_last_chunkless(heights.clone()));
-            let summary = summary.inspect_err(|_| queue.postpone_from(0))?;
-            heights.end = summary.map_or(heights.start, |summary| summary.header.height);
-            if let Some(summary) = summary
-                && let Err(error) =
-                    self.store.detect_damage(|| self.plan_height(&summary, &mut plan))
-            {
-                queue.postpone_from(heights.end);
-                return Err(error);
-            }
-            if let Some(height) = summary.map(|summary| summary.header.height) {
-                let is_complete = plan.batches.last().is_none_or(|batch| batch.height != height);
-                queue.set_height_complete(height, is_complete);
-            }
-            if plan.batches.is_empty() {
-                queue.finish_from(heights.end);
-            } else if heights.is_empty() || plan.is_full() {
+            queue.finish_heights(heights);
+            if !plan.batches.is_empty() && plan.is_full() {
                 break;
             }
         }
         Ok(plan.batches)
     }
 
-    /// Durably stores chunks that the caller has recomputed and checked against their roots.
-    pub fn write_repaired_chunks(&self, batches: &[RepairedBatch]) -> Result<()> {
-        if !batches.is_empty() {
-            self.files.write_chunks(batches)?;
-            self.store.chunk_caches.invalidate_absences();
-            self.files.seal_complete_segments()?;
-        }
-        Ok(())
-    }
-
     /// Moves the last plan's heights at or above `height` behind all other repairs.
     pub fn postpone_repair(&self, height: Height) {
-        self.files.queue.lock().postpone_from(height);
+        self.files.queue.lock().postpone_heights(height..Height::MAX);
     }
 
-    /// Saves which heights are finished, so that a restart does not examine them again.
-    pub fn save_repair_progress(&self) -> Result<()> {
-        self.files.save_progress()
-    }
-
-    pub(crate) fn are_repaired_chunks_lost(&self, location: LogLocation) -> bool {
-        self.store
-            .archive
-            .get_loss_state(CHUNK_LOG_NAME, location.get_position().get_segment_index())
-            .is_some()
-    }
-
-    /// Returns a function that counts the batches up to some height that may lack their chunks:
-    /// all that a restoration pass has covered, and the later ones that were executed without.
-    fn build_candidate_counter(&self) -> impl Fn(Totals) -> u64 {
-        let restored = self.store.history.restored.get_progress().last_totals;
-        move |totals| {
-            totals.batch_count.min(restored.batch_count)
-                + totals.chunkless_batch_count.saturating_sub(restored.chunkless_batch_count)
+    /// Returns the total that counts the batches of the last `heights` that may lack their chunks,
+    /// and the first of those heights. Up to the last copy or loss that is every batch.
+    fn select_candidate_counter(&self, heights: Range<Height>) -> (Height, CandidateCounter) {
+        let last_height = self.store.get_last_damaged_height();
+        // The count of a later height starts from the totals of its parent, which must be no copy.
+        let last_height =
+            (last_height + u64::from(last_height > 0)).max(self.store.get_snapshot_height());
+        match heights.end > last_height + 1 {
+            true => (heights.start.max(last_height + 1), |totals| totals.chunkless_batch_count),
+            false => (heights.start, |totals| totals.batch_count),
         }
     }
 
     /// Returns the last of `heights` that may lack the chunks of a batch.
-    fn find_last_chunkless(&self, heights: Range<Height>) -> Result<Option<BlockSummary>> {
-        let count_candidates = self.build_candidate_counter();
-        let count = count_candidates(self.store.history.read_totals(heights.end - 1)?);
-        if count_candidates(self.store.history.read_totals(heights.start - 1)?) == count {
+    fn find_last_chunkless(
+        &self,
+        heights: Range<Height>,
+        count_candidates: CandidateCounter,
+    ) -> Result<Option<BlockSummary>> {
+        let history = &self.store.history;
+        let count = count_candidates(&history.read_totals(heights.end - 1)?);
+        if count_candidates(&history.read_totals(heights.start - 1)?) == count {
             return Ok(None);
         }
-        Ok(self
-            .store
-            .history
-            .find_first_summary(heights, |x| count_candidates(x.totals) == count)?)
+        Ok(history.find_first_summary(heights, |x| count_candidates(&x.totals) == count)?)
     }
 
     fn plan_height(&self, summary: &BlockSummary, plan: &mut Plan) -> Result<()> {
         let height = summary.header.height;
         let batches = self.store.history.read_record(summary)?.batches;
         let first_sequence = summary.totals.batch_count - batches.len() as u64;
-        for (sequence, batch) in (first_sequence..).zip(batches) {
-            if plan.is_full()
-                || !batch.needs_repair()
-                || (self.files.locate_chunks(sequence)?)
-                    .is_some_and(|x| !self.are_repaired_chunks_lost(x))
-            {
+        for (sequence, batch) in (first_sequence..).zip(batches).filter(|(_, x)| x.needs_repair()) {
+            if let Some(record) = self.files.locate_chunks(sequence)? {
+                // A crash may have kept the write from recording this.
+                self.track_segment(height, record);
                 continue;
+            } else if plan.is_full() && !plan.batches.is_empty() {
+                break;
             }
-            let content = self.store.load_batches(height, &[(&batch).into()])?.remove(0);
+            let content = self.store.load_batches(summary, &[(&batch).into()])?.remove(0);
             let mut bundles = Vec::with_capacity(content.bundle_digests.len());
             for (commitment, bundle) in PayloadCommitment::iter_bundles(height, &content) {
                 plan.remaining_weight = plan.remaining_weight.saturating_sub(bundle.get_weight());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pelham_execution::{
-    Audit, AuditError, AuditReport, AuditState, BlockSink, ExecutionTask, INDEX_NAME,
+    Audit, AuditError, AuditReport, AuditState, ExecutionTask, HistoryFetcher, INDEX_NAME,
     RepairedBatch, StoreConfig,
     testing::{EUR, TestBundle, TestChain, TestValidator, audit_directory, install_snapshot},
 };
@@ -260,7 +260,7 @@ fn repaired_chunks_are_verified_and_missing_ones_are_counted() {
         validator
             .store
             .get_chunk_repair()
-            .write_repaired_chunks(&[RepairedBatch { sequence, chunks }])
+            .write_repaired_chunks(&[RepairedBatch { height: 4, sequence, chunks }])
             .unwrap();
     };
     write_chunk(OWN_INDEX);
@@ -288,7 +288,7 @@ fn a_resumed_audit_reports_the_same_as_a_full_one() {
     validator
         .store
         .get_chunk_repair()
-        .write_repaired_chunks(&[RepairedBatch { sequence: 0, chunks }])
+        .write_repaired_chunks(&[RepairedBatch { height: 1, sequence: 0, chunks }])
         .unwrap();
     validator.catch_up(&chain, true).unwrap();
     assert_eq!(resume_audit(&disk, &chain, state), 30);
@@ -302,7 +302,7 @@ fn a_resumed_audit_reports_the_same_as_a_full_one() {
 }
 
 #[test]
-fn an_audit_does_not_resume_after_a_pass_has_replaced_audited_heights() {
+fn an_audit_does_not_resume_after_the_fetcher_has_replaced_audited_heights() {
     let (chain, state) = (build_chain(60), &mut None);
     let (disk, mut validator) = execute_chain(&chain, true);
     validator.run_task(chain.certify_height(5)).unwrap();
@@ -439,9 +439,10 @@ fn an_erased_certificate_fails_after_a_backfill_and_after_a_restoration() {
     // A restart interrupts the backfill.
     for last_height in [15, 20] {
         let store = open_validator(&disk, &chain).unwrap().store;
-        let mut writer = store.take_backfill_writer().unwrap().unwrap();
-        for height in writer.get_remaining_heights().start..=last_height {
-            writer.append_block(chain.build_backfill_block(height, true)).unwrap();
+        let mut fetcher = HistoryFetcher::start(&store).unwrap().unwrap();
+        while fetcher.process_local_height().unwrap() {}
+        for height in fetcher.get_download_heights().start..=last_height {
+            fetcher.append_block(chain.build_backfill_block(height, true)).unwrap();
         }
     }
     let mut validator = open_validator(&disk, &chain).unwrap();

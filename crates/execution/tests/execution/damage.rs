@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use pelham_execution::{
-    BlockSink, HistoryRestorer, HistoryVerifier, IdVerifier, LogVerifier, RepairedBatch,
-    StoreConfig, StoreError, discard_store,
+    HistoryFetcher, RepairedBatch, Scrubber, StoreConfig, StoreError, discard_store,
     testing::{
         TestChain, TestValidator, audit_directory, copy_store_by_snapshot, install_snapshot,
     },
@@ -60,6 +59,19 @@ fn assert_complete(disk: &Arc<MemoryFileSystem>, chain: &TestChain, context: &st
     assert!(!validator.store.has_unrestored_data(), "{context}");
     let report = audit_directory(disk.clone(), chain.network.clone(), OWN_INDEX);
     assert_eq!(report.expect(context).unrepaired_batch_count, 0, "{context}");
+}
+
+/// Runs a whole scan, and returns whether the store has damage, or has lost chunks.
+fn find_damage(validator: &TestValidator) -> bool {
+    let loss_count = validator.store.damage.get_loss_count();
+    validator.scrub_store();
+    validator.store.has_unrestored_data() || validator.store.damage.get_loss_count() > loss_count
+}
+
+/// Runs a whole scan and the restoration that it causes, and returns the number of downloaded heights.
+fn verify_history(validator: &TestValidator, chain: &TestChain) -> usize {
+    validator.scrub_store();
+    validator.restore_history(chain).unwrap()
 }
 
 #[test]
@@ -132,7 +144,7 @@ fn unreadable_sector_in_the_history_the_index_or_the_chunk_locations_is_restored
 }
 
 #[test]
-fn pass_overwrites_a_whole_unreadable_page_and_restores_all_its_data() {
+fn restoration_overwrites_a_whole_unreadable_page_and_restores_all_its_data() {
     let chain = build_chain(400);
     for name in ["store.history.ids", "store.repair.locations"] {
         let (disk, validator) = execute_chain(&chain, false);
@@ -140,36 +152,37 @@ fn pass_overwrites_a_whole_unreadable_page_and_restores_all_its_data() {
         drop(validator);
         let validator = open_validator(&disk, &chain).unwrap();
         assert!(disk.fail_reads_at(name, 4000));
-        assert!(verify_ids(&validator) || count_failed_reads(&validator, &chain) > 0);
+        assert!(find_damage(&validator) || count_failed_reads(&validator, &chain) > 0);
         validator.restore_history(&chain).unwrap();
         validator.repair_chunks(&chain).unwrap();
-        assert!(!verify_ids(&validator), "{name}");
+        assert!(!find_damage(&validator), "{name}");
         drop(validator);
         assert_complete(&disk, &chain, name);
     }
 }
 
 #[test]
-fn io_error_on_a_log_stops_the_start_and_sets_nothing_aside() {
+fn small_file_that_is_missing_damaged_or_unreadable_is_restored_from_its_copy() {
     let chain = build_chain(60);
     let disk = create_replaced_disk(&chain);
+    let config = StoreConfig { segment_bytes: Some(32 << 10), ..StoreConfig::with_small_limits() };
+    TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, config).unwrap();
     let (intact, names) = (disk.take_snapshot(), disk.list_files().unwrap());
-    for name in ["log.format", "store.history.backfill.log.format", "store.repair.log.format"] {
+    let originals = Vec::from_iter(names.iter().filter_map(|name| name.strip_suffix(".copy")));
+    assert_eq!(originals.len(), 12, "{originals:?}");
+    let damages: [fn(&MemoryFileSystem, &str) -> bool; 3] = [
+        |disk, name| disk.remove_file(name).is_ok(),
+        |disk, name| disk.corrupt_byte(name, 10),
+        |disk, name| disk.fail_reads_at(name, 10),
+    ];
+    for (name, apply_damage) in originals.iter().flat_map(|name| damages.map(|x| (name, x))) {
         disk.restore_snapshot(&intact);
-        assert!(disk.fail_reads_at(name, 10));
-        let message = open_validator(&disk, &chain).err().expect(name).to_string();
-        assert!(message.starts_with(&format!("I/O on {name} failed")), "{message}");
-        assert_eq!(disk.list_files().unwrap(), names);
+        for name in [format!("{name}.copy"), name.to_string()] {
+            assert!(apply_damage(&disk, &name));
+            assert_complete(&disk, &chain, &name);
+            assert_eq!(disk.list_files().unwrap(), names);
+        }
     }
-}
-
-/// Runs a whole scan, and returns the files that await a pass.
-fn verify_logs(validator: &TestValidator) -> Vec<String> {
-    let mut verifier = LogVerifier::new(validator.store.clone());
-    while !verifier.is_finished() {
-        _ = verifier.run_step();
-    }
-    validator.store.damage.list_unrestored_files()
 }
 
 #[test]
@@ -189,18 +202,15 @@ fn erased_locations_of_repaired_chunks_fail_the_audit_and_are_restored() {
         assert!(result.unwrap_err().to_string().starts_with(&format!("{NAME} is damaged")));
         let validator = open_validator(&disk, &chain).unwrap();
         assert_eq!(validator.store.has_unrestored_data(), is_truncated);
-        if is_truncated {
-            validator.restore_history(&chain).unwrap();
-            assert!(!validator.repair_chunks(&chain).unwrap().is_empty());
-        } else {
-            assert!(verify_logs(&validator).is_empty());
-        }
+        // The repair log still has the chunks, so no peer is needed.
+        assert_eq!(verify_history(&validator, &chain), 0);
+        assert!(validator.repair_chunks(&chain).unwrap().is_empty());
         assert_complete(&disk, &chain, NAME);
     }
 }
 
 #[test]
-fn damage_in_a_log_record_of_no_block_is_found_and_then_passes_the_audit() {
+fn damage_in_a_log_record_of_no_block_affects_no_height() {
     let (chain, disk) = (build_chain(40), MemoryFileSystem::new(1));
     let mut log = Log::create(disk.clone(), "log").unwrap();
     log.append(&[0xee; 100]);
@@ -208,14 +218,8 @@ fn damage_in_a_log_record_of_no_block_is_found_and_then_passes_the_audit() {
     let mut validator = open_validator(&disk, &chain).unwrap();
     validator.catch_up(&chain, true).unwrap();
     validator.write_checkpoint().unwrap();
-    let verify_log = || verify_logs(&validator);
-    assert!(verify_log().is_empty());
     assert!(disk.corrupt_byte("log.00000000.segment", 4096 + 50));
-    assert_eq!(count_failed_reads(&validator, &chain), 0);
-    assert!(audit_directory(disk.clone(), chain.network.clone(), OWN_INDEX).is_err());
-    assert_eq!(verify_log(), ["log.00000000.segment"]);
-    assert_eq!(validator.restore_history(&chain).unwrap(), 0);
-    assert!(verify_log().is_empty());
+    assert!(!find_damage(&validator));
     assert_complete(&disk, &chain, "a record of no block");
 }
 
@@ -223,20 +227,18 @@ fn damage_in_a_log_record_of_no_block_is_found_and_then_passes_the_audit() {
 fn scan_finds_each_further_damage_in_a_restored_log_segment() {
     let chain = build_chain(200);
     let disk = create_replaced_disk(&chain);
-    let logs =
-        ["log", "store.repair.log", "store.history.backfill.log", "store.history.restored.log"];
-    for name in logs.map(|log| format!("{log}.00000000.segment")) {
+    for log in ["log", "store.repair.log", "store.history.backfill.log"] {
+        let name = format!("{log}.00000000.segment");
         let restore_damage = |add_damage: &dyn Fn() -> bool| {
             let validator = open_validator(&disk, &chain).unwrap();
-            assert!(verify_logs(&validator).is_empty() && add_damage(), "{name}");
-            assert_eq!(verify_logs(&validator), [&*name]);
+            assert!(!find_damage(&validator) && add_damage(), "{name}");
+            assert!(find_damage(&validator), "{name}");
             validator.restore_history(&chain).expect(&name);
             validator.repair_chunks(&chain).expect(&name);
-            assert!(verify_logs(&validator).is_empty(), "{name}");
+            assert!(!find_damage(&validator), "{name}");
             assert_eq!(count_failed_reads(&validator, &chain), 0, "{name}");
         };
-        // The first two offsets are in one group.
-        for offset in [4196, 4296, 8292] {
+        for offset in [4196, 8292] {
             restore_damage(&|| disk.corrupt_byte(&name, offset));
             assert_complete(&disk, &chain, &name);
         }
@@ -246,22 +248,13 @@ fn scan_finds_each_further_damage_in_a_restored_log_segment() {
     }
 }
 
-/// Runs a whole scan of the IDs, and returns whether the store has damage.
-fn verify_ids(validator: &TestValidator) -> bool {
-    let mut verifier = IdVerifier::new(validator.store.clone());
-    while !verifier.is_finished() {
-        _ = verifier.run_step();
-    }
-    validator.store.has_unrestored_data()
-}
-
 #[test]
 fn scan_finds_damage_in_the_id_index_and_in_each_part_of_the_id_chain() {
     const CHAIN_NAME: &str = "store.history.ids";
     let chain = build_chain(100);
-    assert!(!verify_ids(&open_validator(&MemoryFileSystem::new(1), &chain).unwrap()));
+    assert!(!find_damage(&open_validator(&MemoryFileSystem::new(1), &chain).unwrap()));
     let disk = create_replaced_disk(&chain);
-    assert!(!verify_ids(&open_validator(&disk, &chain).unwrap()));
+    assert!(!find_damage(&open_validator(&disk, &chain).unwrap()));
     let (intact, names) = (disk.take_snapshot(), disk.list_files().unwrap());
     let chain_bytes = disk.open_file(CHAIN_NAME, Access::Buffered).unwrap().get_length().unwrap();
     let run_name = names.iter().find(|name| name.ends_with(".run")).unwrap();
@@ -271,11 +264,11 @@ fn scan_finds_damage_in_the_id_index_and_in_each_part_of_the_id_chain() {
         disk.restore_snapshot(&intact);
         let validator = open_validator(&disk, &chain).unwrap();
         assert!(disk.corrupt_byte(name, offset));
-        assert!(verify_ids(&validator), "{name} at {offset}");
+        assert!(find_damage(&validator), "{name} at {offset}");
         validator.restore_history(&chain).unwrap();
         drop(validator);
         assert_complete(&disk, &chain, name);
-        assert!(!verify_ids(&open_validator(&disk, &chain).unwrap()));
+        assert!(!find_damage(&open_validator(&disk, &chain).unwrap()));
     }
 }
 
@@ -302,12 +295,17 @@ fn missing_file_is_found_at_the_start_and_restored() {
         "store.history.backfill.records",
         "store.history.backfill.summaries",
         "store.repair.locations",
-        "store.repair.log.format",
+        "store.repair.log.00000000.segment",
+        "store.history.backfill.log.00000000.segment",
+        "store.history.summaries",
+        "store.history.records",
+        "store.history.certificates",
     ] {
         disk.restore_snapshot(&intact);
         disk.remove_file(name).unwrap();
         let validator = open_validator(&disk, &chain).unwrap();
         assert!(validator.store.has_unrestored_data(), "{name}");
+        assert_eq!(validator.store.get_executed_height(), 100, "{name}");
         validator.restore_history(&chain).unwrap();
         validator.repair_chunks(&chain).unwrap();
         assert_complete(&disk, &chain, name);
@@ -321,12 +319,11 @@ fn damage_counts_although_the_disk_is_full() {
     assert!(disk.corrupt_byte("store.history.summaries", 230));
     disk.set_capacity(Some(disk.get_used_bytes()));
     assert!(count_failed_reads(&validator, &chain) > 0 && validator.store.has_unrestored_data());
-    assert!(validator.store.archive.set_segment_lost("log", 0, true).is_err());
-    assert_eq!(validator.store.archive.count_lost_segments(), 1);
+    assert!(validator.store.damage.save_report().is_err());
 }
 
 #[test]
-fn pass_waits_for_a_checkpoint_above_the_damage() {
+fn fetcher_waits_for_a_checkpoint_above_the_damage() {
     let chain = build_chain(40);
     let disk = MemoryFileSystem::new(1);
     let (network, config) = (chain.network.clone(), StoreConfig::default());
@@ -336,7 +333,7 @@ fn pass_waits_for_a_checkpoint_above_the_damage() {
     let summaries = disk.open_file("store.history.summaries", Access::Buffered).unwrap();
     summaries.write_all_at(&[0xff; 8], 216 * 38).unwrap();
     assert!(validator.store.get_header_proof(38).is_err());
-    assert!(HistoryRestorer::start(&validator.store).unwrap().is_none());
+    assert_eq!(validator.restore_history(&chain).unwrap(), 0);
     validator.catch_up(&chain, true).unwrap();
     assert_eq!(validator.store.get_checkpoint_height(), 40);
     assert_eq!(validator.restore_history(&chain).unwrap(), 1);
@@ -387,18 +384,6 @@ fn marker_of_an_earlier_release_deletes_nothing() {
 }
 
 #[test]
-fn rebuild_of_the_executed_history_keeps_the_backfilled_one_and_the_repaired_chunks() {
-    let chain = build_chain(60);
-    let disk = create_replaced_disk(&chain);
-    disk.remove_file("store.history.summaries").unwrap();
-    let mut validator = open_validator(&disk, &chain).unwrap();
-    assert_eq!(validator.store.get_executed_height(), SNAPSHOT_HEIGHT);
-    validator.catch_up(&chain, true).unwrap();
-    validator.write_checkpoint().unwrap();
-    assert_complete(&disk, &chain, "store.history.summaries");
-}
-
-#[test]
 fn files_that_no_log_reproduces_are_set_aside() {
     let chain = build_chain(60);
     let disk = create_replaced_disk(&chain);
@@ -407,7 +392,9 @@ fn files_that_no_log_reproduces_are_set_aside() {
         Vec::from_iter(names.filter_map(|name| Some(name.strip_prefix(prefix)?.to_owned())))
     };
     let expected = ["store.history.backfill.", "store.repair."].map(list_names);
-    assert!(disk.corrupt_byte("store.history.backfill.progress", 20));
+    for name in ["store.history.backfill.progress", "store.history.backfill.progress.copy"] {
+        assert!(disk.corrupt_byte(name, 20));
+    }
     let mut validator = open_validator(&disk, &chain).unwrap();
     assert_eq!(list_names("damaged-store.history.backfill."), expected[0]);
     validator.catch_up(&chain, false).unwrap();
@@ -426,13 +413,13 @@ fn balances_of_a_snapshot_that_awaits_its_backfill_are_unavailable_and_no_damage
     let config = StoreConfig::with_small_limits();
     install_snapshot(&chain, &source, disk.clone(), OWN_INDEX, config).unwrap();
     let store = open_validator(&disk, &chain).unwrap().store;
-    let mut writer = store.take_backfill_writer().unwrap().unwrap();
+    let mut fetcher = HistoryFetcher::start(&store).unwrap().unwrap();
     for height in 1..=64 {
         let result = store.get_balances(Some(64));
         let is_unavailable =
             matches!(result, Err(StoreError::Storage(StorageError::NotBackfilled)));
         assert!(is_unavailable, "before height {height}: {result:?}");
-        writer.append_block(chain.build_backfill_block(height, false)).unwrap();
+        fetcher.append_block(chain.build_backfill_block(height, false)).unwrap();
     }
     assert!(!store.has_unrestored_data());
     check_certified_heights(&store, &chain);
@@ -444,7 +431,9 @@ fn failed_sync_of_the_repair_locations_is_never_retried() {
     let (disk, validator) = execute_chain(&chain, false);
     let repair = validator.store.get_chunk_repair();
     let sequence = repair.plan_repair(1).unwrap()[0].sequence;
-    repair.write_repaired_chunks(&[RepairedBatch { sequence, chunks: Vec::new() }]).unwrap();
+    repair
+        .write_repaired_chunks(&[RepairedBatch { height: 20, sequence, chunks: Vec::new() }])
+        .unwrap();
     disk.set_sync_failing(true);
     assert!(repair.save_repair_progress().is_err());
     disk.set_sync_failing(false);
@@ -462,13 +451,14 @@ fn missing_file_of_backfilled_certificates_is_restored() {
     install_snapshot(&chain, &source, disk.clone(), OWN_INDEX, StoreConfig::with_small_limits())
         .unwrap();
     let store = open_validator(&disk, &chain).unwrap().store;
-    let mut writer = store.take_backfill_writer().unwrap().unwrap();
+    let mut fetcher = HistoryFetcher::start(&store).unwrap().unwrap();
     for height in 1..=60 {
-        writer.append_block(chain.build_backfill_block(height, height == 50)).unwrap();
+        fetcher.append_block(chain.build_backfill_block(height, height == 50)).unwrap();
     }
     disk.remove_file("store.history.backfill.certificates").unwrap();
     let validator = open_validator(&disk, &chain).unwrap();
-    assert_eq!(validator.restore_history(&chain).unwrap(), 60);
+    // The snapshot has the certificate of its own height.
+    assert_eq!(validator.restore_history(&chain).unwrap(), 59);
     validator.repair_chunks(&chain).unwrap();
     assert!(validator.store.get_header_proof(50).unwrap().unwrap().later_headers.is_empty());
     assert_complete(&disk, &chain, "store.history.backfill.certificates");
@@ -552,7 +542,9 @@ fn missing_format_file_of_the_certificates_of_an_ended_backfill_is_found_at_the_
         validator.unwrap().store.has_unrestored_data()
     };
     assert!(!has_damage() && !has_damage());
-    disk.remove_file("store.history.backfill.certificates.format").unwrap();
+    for suffix in ["format", "format.copy"] {
+        disk.remove_file(&format!("store.history.backfill.certificates.{suffix}")).unwrap();
+    }
     assert!(has_damage());
 }
 
@@ -607,17 +599,6 @@ fn read_of_the_block_that_the_audit_names_finds_the_damage() {
     }
 }
 
-/// Runs a whole scan of the history with the passes that it causes, and returns the number of
-/// downloaded heights.
-fn verify_history(validator: &TestValidator, chain: &TestChain) -> usize {
-    let (mut verifier, mut downloaded_count) = (HistoryVerifier::new(validator.store.clone()), 0);
-    while !verifier.is_finished() {
-        _ = verifier.run_step();
-        downloaded_count += validator.restore_history(chain).unwrap();
-    }
-    downloaded_count
-}
-
 #[test]
 fn scan_finds_damage_in_each_history_file() {
     let chain = build_chain(100);
@@ -642,7 +623,6 @@ fn scan_finds_damage_in_each_history_file() {
             assert_no_report();
             let file = disk.open_file(&name, Access::Buffered).unwrap();
             file.write_all_at(&[byte; 56], offset).unwrap();
-            assert!(verify_logs(&validator).is_empty() && !verify_ids(&validator), "{name}");
             assert!((1..=2).contains(&verify_history(&validator, &chain)), "{name}");
             validator.repair_chunks(&chain).unwrap();
             assert_no_report();
@@ -670,12 +650,13 @@ fn lost_heights_are_those_that_known_damage_makes_unreadable() {
     assert_eq!(store.find_lost_heights(|| true), Default::default());
     assert!(disk.corrupt_byte("store.history.backfill.summaries", 216 * 7));
     assert!(disk.corrupt_byte("log.00000000.segment", 4096 + 100));
-    assert!(!verify_logs(&validator).is_empty());
+    assert!(store.get_block(7).is_err());
+    assert_eq!(store.find_lost_heights(|| true).unchecked_heights, 1..101);
     let lost_heights = store.find_lost_heights(|| false);
     let expected = Vec::from_iter((1..=100).filter(|height| store.get_block(*height).is_err()));
     assert!(expected.len() > 1 && lost_heights.unchecked_heights.is_empty());
-    assert_eq!(Vec::from_iter(lost_heights.ranges.into_iter().flatten()), expected);
-    assert_eq!(store.find_lost_heights(|| true).unchecked_heights, 1..101);
+    assert_eq!(Vec::from_iter(lost_heights.ranges.iter().cloned().flatten()), expected);
+    assert_eq!(store.find_lost_heights(|| true), lost_heights);
     validator.restore_history(&chain).unwrap();
     assert_eq!(store.find_lost_heights(|| false), Default::default());
 }
@@ -705,35 +686,63 @@ fn scan_passes_a_height_whose_read_always_fails_and_ends_only_after_reading_it()
         let disk = create_replaced_disk(&chain);
         let validator = open_validator(&disk, &chain).unwrap();
         assert!(disk.corrupt_byte(damaged_name, 0));
-        let (mut verifier, mut downloaded_count) =
-            (HistoryVerifier::new(validator.store.clone()), 0);
+        let (mut scrubber, mut downloaded_count) = (Scrubber::new(validator.store.clone()), 0);
         for _ in 0..20 {
             assert!(disk.fail_next_read_at(NAME, 216 * 20));
-            _ = verifier.run_step();
+            scrubber.run_step(Default::default());
             assert!(disk.fail_next_read_at(NAME, u64::MAX));
             downloaded_count += validator.restore_history(&chain).unwrap();
         }
-        assert_eq!((downloaded_count, verifier.is_finished()), (1, false), "{damaged_name}");
-        (0..3).for_each(|_| verifier.run_step().unwrap());
-        assert!(verifier.is_finished());
+        assert_eq!(
+            (downloaded_count, scrubber.is_local_scan_finished()),
+            (1, false),
+            "{damaged_name}"
+        );
+        assert!(scrubber.run_step(Default::default()).is_empty());
+        assert!(scrubber.is_local_scan_finished());
     }
 }
 
 /// The runtime stops after `StorageError::Io`, because that may be a failed write.
 #[test]
-fn pass_distinguishes_a_failed_read_from_a_failed_write_and_resumes_at_its_height() {
+fn fetcher_distinguishes_a_failed_read_from_a_failed_write() {
     let chain = build_chain(100);
     let disk = create_replaced_disk(&chain);
     let validator = open_validator(&disk, &chain).unwrap();
-    assert!(disk.corrupt_byte("store.history.records", 0));
-    let mut verifier = HistoryVerifier::new(validator.store.clone());
-    (0..20).for_each(|_| drop(verifier.run_step()));
-    for _ in 0..3 {
-        assert!(disk.fail_next_read_at("store.history.summaries", 216 * 20));
-        let error = validator.restore_history(&chain).unwrap_err();
-        assert!(!matches!(error, StoreError::Storage(_)), "{error}");
-        assert!(validator.store.has_unrestored_data());
-    }
-    assert_eq!(validator.restore_history(&chain).unwrap(), 0);
+    assert!(disk.corrupt_byte("store.history.backfill.summaries", 216 * 49));
+    assert!(find_damage(&validator));
+    // This height has the stored ledger.
+    assert!(disk.fail_next_read_at("store.history.backfill.summaries", 216 * 16));
+    let error = validator.restore_history(&chain).unwrap_err();
+    assert!(!matches!(error, StoreError::Storage(_)), "{error}");
+    assert!(validator.store.has_unrestored_data());
+    // A peer provides a height that precedes the damage, and gets no copy.
+    assert!(disk.fail_next_read_at("store.history.backfill.summaries", 216 * 20));
+    assert_eq!(validator.restore_history(&chain).unwrap(), 2);
     assert!(!validator.store.has_unrestored_data());
+}
+
+#[test]
+fn unreadable_sector_at_the_end_of_a_growing_file_stops_nothing() {
+    let chain = build_chain(40);
+    let (disk, _) = execute_chain(&chain.copy_prefix(20, 1), true);
+    let intact = disk.take_snapshot();
+    for suffix in [
+        "history.ids",
+        "history.records",
+        "history.summaries",
+        "history.certificates",
+        "heights.log",
+    ] {
+        disk.restore_snapshot(&intact);
+        let name = format!("store.{suffix}");
+        let length = disk.open_file(&name, Access::Buffered).unwrap().get_length().unwrap();
+        assert!(disk.fail_reads_and_partial_writes_at(&name, length - 1));
+        let mut validator = open_validator(&disk, &chain).expect(&name);
+        validator.catch_up(&chain, true).expect(&name);
+        validator.write_checkpoint().expect(&name);
+        validator.restore_history(&chain).expect(&name);
+        validator.repair_chunks(&chain).expect(&name);
+        assert_complete(&disk, &chain, &name);
+    }
 }

@@ -15,6 +15,7 @@ mod peer_requests;
 mod reads;
 mod recovery;
 mod repair;
+mod repair_cost;
 mod scheme;
 mod tentative;
 mod upgrade;

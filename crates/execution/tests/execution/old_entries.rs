@@ -3,7 +3,7 @@
 use pelham_execution::{LOG_NAME, Store, testing::TestChain};
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{Access, FileSystem};
-use pelham_types::{AccountId, BlockVersion, Entry, Height, wire};
+use pelham_types::{AccountId, BlockVersion, Entry, EntrySelection, Height, Partition, wire};
 
 use crate::execute_chain;
 
@@ -114,11 +114,29 @@ fn account_page_holds_exactly_its_entries_in_few_bytes() {
         let is_own = |entry: &&Entry| entry.has_party(RARE_ACCOUNT);
         let expected =
             (first_height..=last_height).flat_map(|x| &chain.get_block(x).entries).filter(is_own);
-        let ranges = page.blocks.iter().flat_map(|block| &block.ranges);
-        assert!(ranges.flat_map(|range| &range.entries).filter(is_own).eq(expected.clone()));
+        let sets = page.blocks.iter().flat_map(|block| &block.sets);
+        assert!(sets.flat_map(|set| &set.entries).eq(expected.clone()));
         assert!(wire::to_bytes(&page).len() < 1200 + 700 * expected.count());
     }
     assert_eq!(validator.store.read_account_page(RARE_ACCOUNT, 91, || false).unwrap(), None);
+}
+
+#[test]
+fn page_of_a_partition_is_the_same_from_memory_and_from_disk() {
+    let mut chain = TestChain::new(6, 1);
+    add_block(&mut chain, 1000, &Vec::from_iter((0..200).chain(700..900)));
+    let partition = Partition::new(1, 3).unwrap();
+    let selection = EntrySelection { partition, ..RARE_ACCOUNT.into() };
+    let read_first_block = |chain: &TestChain| {
+        let (_, mut validator) = execute_chain(chain, true);
+        _ = validator.run_task(chain.certify_height(1)).unwrap();
+        validator.store.read_account_page(selection, 1, || true).unwrap().unwrap().blocks.remove(0)
+    };
+    let cached = read_first_block(&chain);
+    (0..2).for_each(|_| add_block(&mut chain, 1000, &[]));
+    assert_eq!(read_first_block(&chain), cached);
+    let expected = chain.get_block(1).entries.iter().filter(|x| selection.contains_entry(x));
+    assert!(cached.sets.iter().flat_map(|set| &set.entries).eq(expected));
 }
 
 #[test]

@@ -67,14 +67,15 @@ fn a_corrupt_byte_in_any_file_gives_an_error_or_the_right_answer() {
 }
 
 #[test]
-fn a_missing_file_is_rebuilt_at_the_start() {
+fn a_missing_file_is_restored_from_the_peers_and_its_chunks_from_the_own_log() {
     let chain = build_chain(30);
     for name in ["store.history.records", "store.history.summaries", "store.history.certificates"] {
         let (disk, _) = execute_chain(&chain, true);
         disk.remove_file(name).unwrap();
-        let mut validator = open_validator(&disk, &chain).unwrap();
-        assert_eq!(validator.store.get_executed_height(), 0, "{name}");
-        validator.catch_up(&chain, true).unwrap();
+        let validator = open_validator(&disk, &chain).unwrap();
+        assert_eq!(validator.store.get_executed_height(), 30, "{name}");
+        assert_eq!(validator.restore_history(&chain).unwrap(), 30, "{name}");
+        assert!(validator.repair_chunks(&chain).unwrap().is_empty(), "{name}");
         check_certified_heights(&validator.store, &chain);
     }
 }

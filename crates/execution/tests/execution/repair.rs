@@ -28,7 +28,10 @@ fn write_batch_chunks(store: &Store, chain: &TestChain, batch: MissingBatch) {
     let author = usize::from(bundles[0].address.batch.name.author);
     let bundles = chain.get_block(height).batches[author].1.iter();
     let chunks = bundles.map(|bundle| Some(bundle.chunks.get_validator_chunk(OWN_INDEX))).collect();
-    store.get_chunk_repair().write_repaired_chunks(&[RepairedBatch { sequence, chunks }]).unwrap();
+    store
+        .get_chunk_repair()
+        .write_repaired_chunks(&[RepairedBatch { height, sequence, chunks }])
+        .unwrap();
 }
 
 fn repair_all_batches(store: &Store, chain: &TestChain) -> Vec<Height> {
@@ -127,9 +130,12 @@ fn damaged_repair_files_are_repaired_again() {
     assert_eq!(repair_all_batches(&validator.store, &chain), heights);
     drop(validator);
 
-    assert!(disk.corrupt_byte("store.repair.progress", 10));
-    let store = open_validator(&disk, &chain).unwrap().store;
-    assert_eq!(store.get_certified_height(), 20);
+    for suffix in ["progress", "progress.copy", "log.format", "log.format.copy"] {
+        assert!(disk.corrupt_byte(&format!("store.repair.{suffix}"), 10));
+    }
+    let validator = open_validator(&disk, &chain).unwrap();
+    let store = validator.store.clone();
+    assert_eq!((store.get_certified_height(), validator.restore_history(&chain).unwrap()), (20, 0));
     assert_eq!(repair_all_batches(&store, &chain).len(), batch_count);
     assert_eq!(list_chunkless_batches(&store, &chain), [0; 0]);
 }
@@ -207,8 +213,7 @@ fn repair_reaches_the_heights_below_a_long_run_of_lost_ones() {
 }
 
 #[test]
-#[should_panic(expected = "the repair queue is full")]
-fn known_issue_repair_stops_below_64_separate_runs_of_lost_heights() {
+fn repair_reaches_the_heights_between_100_separate_runs_of_lost_ones() {
     let chain = build_chain_without_empty_blocks(200);
     let store = execute_chain(&chain, false).1.store;
     let lost = repair_available_heights(&store, &chain, (2000, 1), |height| height % 2 == 0);
@@ -224,8 +229,10 @@ fn missing_format_file_is_found_before_the_first_saved_progress() {
     let batch_count = repair_all_batches(&validator.store, &chain).len();
     drop(validator);
     assert!(!disk.list_files().unwrap().contains(&"store.repair.progress".into()));
-    disk.remove_file("store.repair.log.format").unwrap();
-    let store = open_validator(&disk, &chain).unwrap().store;
+    pelham_storage::state_file::remove_with_copy(&*disk, "store.repair.log.format").unwrap();
+    let validator = open_validator(&disk, &chain).unwrap();
+    let store = validator.store.clone();
     assert!(store.has_unrestored_data());
+    assert_eq!(validator.restore_history(&chain).unwrap(), 0);
     assert_eq!(repair_all_batches(&store, &chain).len(), batch_count);
 }

@@ -20,7 +20,7 @@ fn name_batch(round: u8) -> BatchName {
 
 fn build_load(transfer_count: u64) -> BundleLoad {
     let cost = MIN_COST_PER_TRANSFER * transfer_count;
-    BundleLoad { weight: transfer_count as u32, transfer_count, cost }
+    BundleLoad { weight: transfer_count as u32, transfer_count, answer_count: 0, cost }
 }
 
 #[test]
@@ -40,7 +40,10 @@ fn neither_keys_nor_answers_count_toward_a_rate() {
     let (key, payment) = (Kind::Key { payment_id }, measure_kinds(&[Kind::Transfer]));
     assert_eq!(measure_kinds(&[Kind::Transfer, key, key]), payment);
     let answer = Kind::Accept { payment_id, first_entry: Cursor::default() };
-    assert_eq!(measure_kinds(&[answer]), BundleLoad { transfer_count: 0, cost: 0, ..payment });
+    assert_eq!(
+        measure_kinds(&[answer]),
+        BundleLoad { transfer_count: 0, answer_count: 1, cost: 0, ..payment }
+    );
     assert_eq!(measure_kinds(&[Kind::Transfer, answer]).cost, payment.cost);
 }
 
@@ -168,5 +171,52 @@ fn bundles_that_are_never_certified_leave_the_window_also_if_the_round_falls() {
         limit.record_queued(FLOODER, build_load(1_000_000));
         limit.start_round(0, round);
         assert!(limit.is_admitted(0, FLOODER, true), "round {round}");
+    }
+}
+
+#[test]
+fn initial_credit_covers_a_second_of_a_high_rate_limit() {
+    let count_admitted_weight = |rate_limit| {
+        let mut limit = create_limit(120);
+        limit.set_rate_limits([(BANK, rate_limit)].into_iter());
+        let charge = |_: &u32| {
+            let is_admitted = limit.is_admitted(0, BANK, true);
+            limit.charge_credit(BANK, 1.0);
+            is_admitted
+        };
+        (0..).take_while(charge).count()
+    };
+    assert_eq!([None, Some(100), Some(320_000)].map(count_admitted_weight), [1093, 1093, 8000]);
+}
+
+#[test]
+fn junk_gets_less_credit_at_a_long_tick() {
+    let count_admitted = |tick_ms, duration_s: u64| {
+        let mut limit = create_limit(120);
+        limit.set_timing(Timing { tick_ms, ..Timing::from_round_trip(30) });
+        let submit_junk = |time_ms: &u64| {
+            let is_admitted = limit.is_admitted(1000 * time_ms, FLOODER, true);
+            limit.charge_credit(FLOODER, if is_admitted { 100.0 } else { 0.0 });
+            is_admitted
+        };
+        (0..100 + 1000 * duration_s).filter(submit_junk).count()
+    };
+    assert_eq!([10, 25, 50, 250].map(|tick_ms| count_admitted(tick_ms, 0)), [12, 12, 6, 6]);
+    assert_eq!([10, 25, 50, 250].map(|tick_ms| count_admitted(tick_ms, 30)), [52, 52, 26, 10]);
+}
+
+#[test]
+fn rate_limit_counts_a_large_payload_as_several_transfers() {
+    for (payload_bytes, expected_count) in [(0, 1000), (8192, 1000), (65_536, 152)] {
+        let mut limit = create_limit(120);
+        limit.set_rate_limits([(BANK, Some(1000))].into_iter());
+        let weight = pelham_types::compute_weight(4, 4 * payload_bytes);
+        let load = BundleLoad { weight, transfer_count: 4, answer_count: 0, cost: weight.into() };
+        let mut admitted_count = 0;
+        while limit.is_admitted(0, BANK, true) {
+            limit.record_stored(0, BANK, name_batch(0), load);
+            admitted_count += 4;
+        }
+        assert_eq!(admitted_count / 8, expected_count / 8, "payloads of {payload_bytes} bytes");
     }
 }

@@ -22,11 +22,11 @@ use std::{
 
 use parking_lot::Mutex;
 use pelham_execution::Store;
-use pelham_flow::{BundleLoad, DebtorLimit};
+use pelham_flow::{BundleLoad, DebtorLimit, iter_rate_limits};
 use pelham_types::{
-    AccountId, AccountStatus, AuthorityError, BATCH_WINDOW_ROUNDS, BatchId, BlockVersion, Bundle,
-    BundleError, Configuration, Digest, EncodedBundle, HashedBatch, Network, Round, Timing,
-    TransferId, ValidatorIndex,
+    AccountId, AuthorityError, BATCH_WINDOW_ROUNDS, BatchId, BlockVersion, Bundle, BundleError,
+    Configuration, Digest, EncodedBundle, HashedBatch, Network, Round, Timing, TransferId,
+    ValidatorIndex,
     client_protocol::{Refusal, ServerMessage},
 };
 use tokio::sync::Semaphore;
@@ -130,6 +130,18 @@ impl<R: Recipient> GatewayState<R> {
     pub fn build_heartbeat(&self) -> ServerMessage {
         let certified_height = self.store.get_certified_height();
         ServerMessage::Heartbeat { certified_height, is_ready: self.sink.is_ready() }
+    }
+
+    /// Returns the `Window` that precedes a heartbeat to `quota_id`, if any. A validator that is not ready
+    /// has an outdated view of the load, and grants none.
+    pub fn build_window(&self, quota_id: AccountId) -> Option<ServerMessage> {
+        let transfer_count = self.debtors.lock().get_fair_window(quota_id)?;
+        self.sink.is_ready().then_some(ServerMessage::Window { transfer_count })
+    }
+
+    /// Returns a counter that rises whenever subscribers should get their windows at once.
+    pub fn count_window_signals(&self) -> u64 {
+        self.debtors.lock().count_window_signals()
     }
 
     pub(crate) fn set_rate_limits(&self, configuration: &Configuration) {
@@ -322,7 +334,11 @@ impl<R: Recipient> GatewayState<R> {
         if self.round.swap(round, Ordering::Relaxed) == round {
             return;
         }
-        self.debtors.lock().start_round(1000 * now_ms, round);
+        let timing = self.get_timing();
+        let mut debtors = self.debtors.lock();
+        debtors.set_timing(timing);
+        debtors.start_round(1000 * now_ms, round);
+        drop(debtors);
         let unsealed = self.waiters.lock().remove_unsealed(round);
         for (copy, waiters) in unsealed {
             self.refund_credit(copy.quota_id, copy.charged_weight);
@@ -437,16 +453,6 @@ pub(crate) fn refuse_bundle(error: impl std::error::Error) -> Refusal {
     Refusal::Invalid(error.to_string())
 }
 
-/// Shares follow the limits only if every member has one, and no operation can give a removed one any.
-fn iter_rate_limits(
-    configuration: &Configuration,
-) -> impl Iterator<Item = (AccountId, Option<u32>)> {
-    let members = configuration
-        .iter_accounts()
-        .filter(|(_, account)| account.status != AccountStatus::Removed);
-    members.map(|(member, account)| (member, account.max_transfers_per_second))
-}
-
 #[cfg(test)]
 mod tests {
     use pelham_execution::testing::TestChain;
@@ -459,7 +465,7 @@ mod tests {
         for account in &mut configuration.members[1..] {
             account.max_transfers_per_second = Some(100);
         }
-        configuration.members[0].status = AccountStatus::Removed;
+        configuration.members[0].status = pelham_types::AccountStatus::Removed;
         let limits = Vec::from_iter(iter_rate_limits(&configuration).map(|(_, limit)| limit));
         assert_eq!(limits, [Some(100); 5]);
     }

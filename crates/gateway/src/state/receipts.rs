@@ -10,8 +10,8 @@ use pelham_execution::{ExecutedBlock, ExecutedBundle, StoreError};
 use pelham_flow::BundleEffect;
 use pelham_storage::StorageError;
 use pelham_types::{
-    AccountId, Entry, HeaderProof, Height, Outcome, Role, TransferId,
-    client_protocol::{BlockEntries, Refusal, ServerMessage},
+    AccountId, Digest, Entry, EntryRange, HeaderProof, Height, Outcome, Role, TransferId,
+    client_protocol::{BlockEntries, BundleOutcomes, Refusal, ServerMessage},
 };
 
 use super::{
@@ -57,6 +57,27 @@ fn iter_group_entries<'a>(
 ) -> impl Iterator<Item = &'a Entry> + use<'a> {
     let entries = &block.entries[positions.start as usize..positions.end as usize];
     entries.iter().filter(|entry| !entry.instruction.kind.is_key())
+}
+
+/// Five standbys send each receipt, so a standby omits the instructions if it can.
+fn build_outcomes_message<R: Recipient>(
+    waiter: &Waiter<R>,
+    bundle_digest: Digest,
+    proof: &HeaderProof,
+    range: &EntryRange,
+) -> ServerMessage {
+    let (proof, EntryRange { first_position, entries, merkle_proof }) = (proof.clone(), range);
+    let has_own_entries = entries.iter().map(|entry| &entry.instruction.id).eq(waiter.ids.iter());
+    if !(waiter.is_standby && waiter.recipient.is_subscribed() && has_own_entries) {
+        return ServerMessage::Outcomes(BlockEntries { proof, ranges: vec![range.clone()] }.into());
+    }
+    ServerMessage::BundleOutcomes(Box::new(BundleOutcomes {
+        bundle_digest,
+        proof,
+        first_position: *first_position,
+        outcomes: entries.iter().map(|entry| entry.outcome).collect(),
+        merkle_proof: merkle_proof.clone(),
+    }))
 }
 
 fn measure_effect(block: &ExecutedBlock, bundle: &ExecutedBundle) -> BundleEffect {
@@ -110,10 +131,11 @@ impl<R: Recipient> GatewayState<R> {
                 report.repeats.extend(awaited.waiters);
                 continue;
             }
-            let ranges = vec![block.prove_range(positions.clone())];
-            let message =
-                ServerMessage::Outcomes(BlockEntries { proof: proof.clone(), ranges }.into());
-            awaited.waiters.iter().for_each(|waiter| waiter.recipient.send_message(&message));
+            let range = block.prove_range(positions.clone());
+            for waiter in &awaited.waiters {
+                let message = build_outcomes_message(waiter, bundle.digest, &proof, &range);
+                waiter.recipient.send_message(&message);
+            }
         }
         Ok(report)
     }

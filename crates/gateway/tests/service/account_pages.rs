@@ -78,10 +78,13 @@ async fn stream_cannot_be_made_to_skip_repeat_or_alter_a_transfer() {
     type Alteration = Box<dyn Fn(&mut AccountPage) + Send + Sync>;
     let alterations: [Alteration; 11] = [
         Box::new(|page| drop(page.blocks.remove(1))),
-        Box::new(|page| drop(page.blocks[2].ranges.pop())),
+        Box::new(|page| page.blocks[2].sets.clear()),
         Box::new(|page| page.blocks[1] = page.blocks[0].clone()),
-        Box::new(|page| page.blocks[0].ranges[1] = page.blocks[0].ranges[0].clone()),
-        Box::new(|page| page.blocks[0].ranges[0].entries[0].instruction.amount += 1),
+        Box::new(|page| {
+            page.blocks[1].sets = Vec::new();
+            page.blocks[0].sets.extend_from_within(..);
+        }),
+        Box::new(|page| page.blocks[0].sets[0].entries[0].instruction.amount += 1),
         Box::new(|page| page.blocks[0].proof.certificate = page.blocks[1].proof.certificate),
         Box::new(|page| page.end.proof.header.height += 1),
         Box::new(|page| {

@@ -184,7 +184,10 @@ async fn first_transfer_does_not_expire_when_the_local_clock_is_behind_the_ledge
         advance_ledger_time(&fixture, lead_ms);
         let mut subscriber = fixture.connect_raw(AccountId(2)).await;
         subscriber
-            .send_request(ClientRequest::SubscribeWithHeaders { configuration_height: 0 })
+            .send_request(ClientRequest::SubscribeWithHeaders {
+                configuration_height: 0,
+                known_parts: Vec::new(),
+            })
             .await;
         while !matches!(subscriber.read_message().await, ServerMessage::Header(x) if x.header.height == 2)
         {

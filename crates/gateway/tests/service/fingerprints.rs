@@ -24,12 +24,13 @@ fn build_payment(payload: &'static str) -> Transfer {
 
 /// Returns whether a payment with `payload` is certified, and whether its content is unverified.
 async fn submit_payload(client: &Client, payload: &'static str) -> (bool, bool) {
-    let (is_certified, entry) =
-        split_result(client.transfer(build_payment(payload)).await.unwrap());
-    if is_certified && !entry.is_content_unverified() {
-        assert!(entry.to_receipt().proves_payload(payload.as_bytes()));
+    let result = client.transfer(build_payment(payload)).await.unwrap();
+    if matches!(result, TransferResult::Unverified(_)) {
+        return (false, true);
     }
-    (is_certified, entry.is_content_unverified())
+    let (is_certified, entry) = split_result(result);
+    assert!(!is_certified || entry.to_receipt().proves_payload(payload.as_bytes()));
+    (is_certified, false)
 }
 
 /// Rotates the debtor's key. The client loads the old key only from its key file, or not at all.
@@ -86,8 +87,8 @@ async fn after_a_rotation_the_content_is_compared_unless_the_old_key_is_lost() {
             submit_payload(&fixture.create_client(DEBTOR), "first").await;
         }
         let (client, is_lost) = (rotate_key(&fixture, keeps_old_key), !keeps_old_key);
-        assert_eq!(submit_payload(&client, "other").await, (is_lost, is_lost));
-        assert_eq!(submit_payload(&client, "first").await, (true, is_lost));
+        assert_eq!(submit_payload(&client, "other").await, (false, is_lost));
+        assert_eq!(submit_payload(&client, "first").await, (!is_lost, is_lost));
         assert_eq!(submit_payload(&client, "a longer one").await, (false, false));
     }
 }

@@ -290,7 +290,7 @@ impl Fixture {
 
     fn rewrite_request(&self, bytes: &[u8]) -> Vec<u8> {
         match wire::decode_message::<(u64, _)>(bytes).unwrap() {
-            (id, ClientRequest::AccountEntries { from, min_height })
+            (id, ClientRequest::AccountEntries { from, min_height, .. })
                 if *self.sends_whole_blocks.lock() =>
             {
                 wire::encode_message(&(

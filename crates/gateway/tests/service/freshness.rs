@@ -146,7 +146,7 @@ async fn a_new_client_asks_more_than_three_validators_of_six() {
                 **proof = old.proof.clone();
             }
             ServerMessage::Configuration(x) if header_count.load(Ordering::Relaxed) == 0 => {
-                **x = old.clone();
+                **x = old.build_delta(&[]);
             }
             _ => {}
         });

@@ -244,7 +244,8 @@ async fn validator_that_is_not_ready_answers_only_heartbeats() {
         );
     }
     let expected = ServerMessage::Heartbeat { certified_height: 1, is_ready: false };
-    let request = ClientRequest::SubscribeWithHeaders { configuration_height: 0 };
+    let request =
+        ClientRequest::SubscribeWithHeaders { configuration_height: 0, known_parts: Vec::new() };
     assert_eq!(client.exchange_request(request).await, expected);
     assert_eq!(client.read_message().await, expected);
 }
@@ -317,7 +318,12 @@ async fn idle_subscriber_gets_few_heartbeats_and_each_response_carries_one() {
     *fixture.sink.refusal.lock() = Some(Refusal::NotReady);
     let heartbeat = ServerMessage::Heartbeat { certified_height: 0, is_ready: false };
     let (mut client, started_at) = (fixture.connect_raw(AccountId(2)).await, Instant::now());
-    client.send_request(ClientRequest::SubscribeWithHeaders { configuration_height: 0 }).await;
+    client
+        .send_request(ClientRequest::SubscribeWithHeaders {
+            configuration_height: 0,
+            known_parts: Vec::new(),
+        })
+        .await;
     for _ in 0..3 {
         assert_eq!(client.read_message().await, heartbeat);
     }

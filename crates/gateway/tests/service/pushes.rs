@@ -80,7 +80,8 @@ fn make_batch_available(fixture: &Fixture, creditor: AccountId) -> Vec<u8> {
     let bundle =
         fixture.chain.lock().sign_bundle(AccountId(2), bundle.bundle.instructions, bundle.payloads);
     let payloads = bundle.payloads[..80].to_vec();
-    fixture.gateway.record_proposable_batches(&fixture.store_batch(vec![bundle]));
+    let id = fixture.store_batch(vec![bundle])[0];
+    fixture.gateway.record_available_batches(&[(id, Default::default())]);
     payloads
 }
 

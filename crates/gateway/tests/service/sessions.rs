@@ -11,7 +11,8 @@ async fn evicted_session_ends_while_it_waits_for_the_members_read_quota() {
     let mut evicted = fixture.connect_raw(member).await;
     // Each read waits 2 s for its height, and 256 wait at a time: over three minutes in all.
     for _ in 0..25_000 {
-        let request = ClientRequest::Configuration { min_height: u64::MAX };
+        let request =
+            ClientRequest::Configuration { min_height: u64::MAX, known_parts: Vec::new() };
         let message = pelham_types::wire::encode_message(&(0u64, request));
         evicted.writer.queue_message(&message).await.unwrap();
     }
@@ -24,7 +25,10 @@ async fn evicted_session_ends_while_it_waits_for_the_members_read_quota() {
     for _ in 0..max_count {
         let mut client = fixture.connect_raw(member).await;
         client
-            .exchange_request(ClientRequest::SubscribeWithHeaders { configuration_height: 0 })
+            .exchange_request(ClientRequest::SubscribeWithHeaders {
+                configuration_height: 0,
+                known_parts: Vec::new(),
+            })
             .await;
         clients.push(client);
     }

@@ -1,4 +1,8 @@
 //! Large reads and uploads over a slow link, and beside replicas that trickle.
+//!
+//! The tests run on tokio's paused clock, which stands still while any task computes or the process
+//! waits for a core. On the wall clock a busy machine delays a first byte beyond the hedge delay,
+//! and the client then correctly requests a copy.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,13 +16,15 @@ use pelham_types::{AccountId, Network, ValidatorIndex, client_protocol::PayloadR
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
     net::{TcpListener, TcpStream},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::fixture::{Fixture, TIMEOUT};
 
 const MEMBER: AccountId = AccountId(2);
 const PAYLOAD_BYTES: usize = 2048;
+/// The resolution of tokio's timers.
+const CLOCK_STEP: Duration = Duration::from_millis(1);
 
 /// The downlink or uplink of some connections, which they share equally.
 struct Link {
@@ -50,6 +56,8 @@ impl Link {
             return;
         }
         let mut server = TcpStream::connect(address).await.unwrap();
+        // Nagle's algorithm would hold bytes back on the kernel's clock.
+        [&client, &server].iter().for_each(|stream| stream.set_nodelay(true).unwrap());
         if self.is_uplink {
             std::mem::swap(&mut client, &mut server);
         }
@@ -75,6 +83,20 @@ impl Link {
             () = forward_responses => {}
         }
     }
+}
+
+/// Starts a fixture, and a task that makes the paused clock suit real sockets.
+///
+/// An idle runtime jumps to its next timer although a socket is readable, so a timer is always due
+/// within [`CLOCK_STEP`]. Each step takes at least as long on the wall clock, which paces TCP.
+async fn start_fixture() -> Arc<Fixture> {
+    tokio::spawn(async {
+        loop {
+            sleep(CLOCK_STEP).await;
+            std::thread::sleep(CLOCK_STEP);
+        }
+    });
+    Fixture::start().await
 }
 
 /// Returns a client that reaches each validator over its element of `links`.
@@ -123,9 +145,9 @@ fn compare_payloads(payloads: &[PayloadResult], entries: &[CertifiedEntry]) {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn backlog_crosses_a_slow_link_with_few_copies() {
-    let (fixture, link) = (Fixture::start().await, Link::new(500_000.0));
+    let (fixture, link) = (start_fixture().await, Link::new(500_000.0));
     let entries = certify_backlog(&fixture, 6).await;
     check_payloads(&create_remote_client(&fixture, [&link; 6]).await, &entries).await;
     let factor = link.get_byte_count() as f64 / (entries.len() * PAYLOAD_BYTES) as f64;
@@ -133,9 +155,9 @@ async fn backlog_crosses_a_slow_link_with_few_copies() {
 }
 
 /// Waiting for a trickling replica's smallest response would exceed the read timeout.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn replicas_that_trickle_do_not_hold_up_a_backlog() {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let entries = certify_backlog(&fixture, 6).await;
     let (fast, [first, second]) = (Link::new(1e9), [(); 2].map(|()| Link::new(500.0)));
     let links = [&first, &fast, &fast, &fast, &second, &fast];
@@ -143,9 +165,9 @@ async fn replicas_that_trickle_do_not_hold_up_a_backlog() {
     assert!(first.get_byte_count() + second.get_byte_count() > 0);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn read_that_is_cancelled_again_and_again_completes() {
-    let (fixture, link) = (Fixture::start().await, Link::new(1_000_000.0));
+    let (fixture, link) = (start_fixture().await, Link::new(1_000_000.0));
     let entries = certify_backlog(&fixture, 8).await;
     let client = create_remote_client(&fixture, [&link; 6]).await;
     for _ in 0..20 {
@@ -156,9 +178,9 @@ async fn read_that_is_cancelled_again_and_again_completes() {
     panic!("20 attempts have downloaded {} bytes", link.get_byte_count());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn small_read_overtakes_a_backlog_of_the_same_client() {
-    let (fixture, link) = (Fixture::start().await, Link::new(1_000_000.0));
+    let (fixture, link) = (start_fixture().await, Link::new(1_000_000.0));
     let entries = certify_backlog(&fixture, 16).await;
     let client = create_remote_client(&fixture, [&link; 6]).await;
     let (backlog, small) = entries.split_at(entries.len() - 30);
@@ -173,7 +195,7 @@ async fn small_read_overtakes_a_backlog_of_the_same_client() {
 /// Reads `payload_count` payloads, with retries like a stream's. Returns the number of times that
 /// each was downloaded.
 async fn read_over_slow_link(link: &Arc<Link>, payload_count: usize, payload_bytes: usize) -> f64 {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let bundle = fixture.chain.lock().generate_bundle(MEMBER, payload_count, payload_bytes);
     fixture.certify_block(vec![bundle]);
     let block = fixture.create_client(MEMBER).get_block(1, ReadOptions::default()).await.unwrap();
@@ -191,14 +213,14 @@ async fn read_over_slow_link(link: &Arc<Link>, payload_count: usize, payload_byt
 }
 
 /// One payload takes 4 s alone, and all of them take three times the read timeout.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn large_payloads_cross_a_link_of_128_kilobits_with_few_copies() {
     let factor = read_over_slow_link(&Link::new(16_000.0), 8, 65_536).await;
     assert!(factor < 6.0, "each payload was downloaded {factor} times");
 }
 
 /// A small read is hedged without a window, and its six copies take longer than the read timeout.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_small_read_crosses_a_link_that_its_copies_fill() {
     read_over_slow_link(&Link::new(7000.0), 1, 32_000).await;
 }
@@ -208,7 +230,7 @@ const PAGE_ENTRY_COUNT: usize = 4096;
 const SHORT_READ_TIMEOUT: Duration = Duration::from_secs(4);
 
 async fn start_with_large_page() -> Arc<Fixture> {
-    let fixture = Fixture::start().await;
+    let fixture = start_fixture().await;
     let generate_bundle = |_| fixture.generate_bundle(MEMBER, 256);
     fixture.certify_block((0..PAGE_ENTRY_COUNT / 256).map(generate_bundle).collect());
     fixture
@@ -237,7 +259,7 @@ async fn measure_page_download(
     panic!("each attempt to read the page has failed");
 }
 
-/// Checks that `read` completes if it is pinned, and otherwise downloads at most f + k + 1 = 3 copies.
+/// Checks that `read` completes if it is pinned, and otherwise downloads one copy and a few probes.
 async fn check_page_copies(read: impl AsyncFn(&Client, ReadOptions) -> Result<usize, ReadError>) {
     let fixture = start_with_large_page().await;
     let pinned = ReadOptions { validator: Some(ValidatorIndex(0)), ..Default::default() };
@@ -246,22 +268,22 @@ async fn check_page_copies(read: impl AsyncFn(&Client, ReadOptions) -> Result<us
         measure_page_download(&fixture, async |client| read(client, ReadOptions::default()).await),
     );
     let factor = hedged_bytes as f64 / pinned_bytes as f64;
-    assert!(factor < 4.0, "the page was downloaded {factor} times");
+    assert!(factor < 1.8, "the page was downloaded {factor} times");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn stream_page_that_exceeds_the_read_timeout_arrives_with_few_copies() {
     check_page_copies(count_first_page_entries).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn block_page_that_exceeds_the_read_timeout_arrives_with_few_copies() {
     check_page_copies(async |client, read| Ok(client.get_block(1, read).await?.entries.len()))
         .await;
 }
 
 /// The own validator and each other one in turn trickle. Their copies would take over two minutes.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn validators_that_trickle_do_not_hold_up_a_page() {
     let fixture = start_with_large_page().await;
     for other_index in [0, 1, 3, 4, 5] {
@@ -276,7 +298,7 @@ async fn validators_that_trickle_do_not_hold_up_a_page() {
 }
 
 /// If the exploration interval doubled after each refusal, the own validator's copy would end first.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn one_trickling_validator_does_not_slow_the_retries_at_other_validators() {
     let fixture = start_with_large_page().await;
     let (fast, own) = (Link::new(1e9), Link::new(3000.0));
@@ -290,9 +312,8 @@ async fn one_trickling_validator_does_not_slow_the_retries_at_other_validators()
 }
 
 /// Only the own validator serves the first page, in 7 s. The others then become reachable.
-#[tokio::test]
-#[should_panic(expected = "without a hedge")]
-async fn known_issue_a_slow_source_delays_the_next_page_of_a_backlog() {
+#[tokio::test(start_paused = true)]
+async fn a_slow_source_does_not_delay_the_next_page_of_a_backlog() {
     let fixture = start_with_large_page().await;
     let (fast, own) = (Link::new(1e9), Link::new(70_000.0));
     *fast.remaining_refusal_count.lock() = usize::MAX;
@@ -312,7 +333,7 @@ async fn known_issue_a_slow_source_delays_the_next_page_of_a_backlog() {
     assert!(byte_count < first_page_bytes * 3 / 2, "{byte_count} bytes arrived without a hedge");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn page_that_every_validator_trickles_times_out() {
     let (fixture, links) = (start_with_large_page().await, [(); 6].map(|()| Link::new(10_000.0)));
     let options = ClientOptions { read_timeout: Duration::from_millis(500), ..Default::default() };
@@ -323,10 +344,11 @@ async fn page_that_every_validator_trickles_times_out() {
 }
 
 /// The upload takes 8 s alone. Standbys ask for the bundle meanwhile, and a copy would share the link.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn bundle_is_not_copied_while_it_crosses_a_slow_uplink() {
     const TRANSFER_COUNT: usize = 100;
-    let fixture = Fixture::start_with_blocks().await;
+    let fixture = start_fixture().await;
+    fixture.start_certifying();
     let state = Mutex::new((Instant::now(), 0));
     let link = Arc::new(Link {
         bytes_per_second: 28_000.0,

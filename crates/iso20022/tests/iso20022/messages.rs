@@ -60,7 +60,7 @@ fn equivalent_spellings_give_the_same_payment() {
         ("BKABZZ00XXX", "BKABZZ00123"),
         ("<BICFI>BKAAZZ00</BICFI>", "<ClrSysMmbId><MmbId>900000000</MmbId></ClrSysMmbId>"),
         ("125.50", "\n  +125.500 "),
-        ("125.50", "1<!-- comment -->25<![CDATA[.5]]>"),
+        ("125.50", "<![CDATA[125.5]]>"),
         (UETR, &UETR.to_uppercase()),
     ] {
         assert_eq!(resolve_edited(old, new), expected, "{new}");

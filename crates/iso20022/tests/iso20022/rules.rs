@@ -227,6 +227,35 @@ fn a_clearing_id_of_the_debtors_system_names_no_member_in_another_country() {
 }
 
 #[test]
+fn only_the_directory_states_the_clearing_system_of_a_member_without_a_bic() {
+    use pelham_iso20022::Reason::UnknownCreditor;
+    let mut configuration = CONFIGURATION.clone();
+    for (index, id) in [(0, "111111"), (1, "222222")] {
+        let member = &mut configuration.members[index];
+        (member.bic, member.clearing_id) = (None, Some(id.into()));
+    }
+    let entry = r#"[{"identifier": "GBDSC/222222", "name": "", "member": 1, "first_date": 0, "last_date": null, "payment_limits": []}]"#;
+    let mut with_directory = configuration.clone();
+    with_directory.directory = serde_json::from_str(entry).unwrap();
+    for (system, expected) in [
+        ("development", [Ok(1), Ok(1)]),
+        ("GBDSC", [Err(UnknownCreditor), Ok(1)]),
+        ("IENCC", [Err(UnknownCreditor); 2]),
+        ("OTHER", [Err(UnknownCreditor); 2]),
+    ] {
+        let text = edit_text(PACS008, CREDITOR, &format_member_id(system, "222222"));
+        let text = edit_text(&text, "<BICFI>BKAAZZ00</BICFI>", &format_member_id(system, "111111"));
+        let transaction = &Message::parse(text.as_bytes()).unwrap().transactions[0];
+        let resolve_creditor = |configuration| {
+            let routing = pelham_iso20022::Routing::new(configuration, 0);
+            let payment = transaction.resolve_payment(routing, AccountId(0));
+            payment.map(|payment| payment.creditor.0).map_err(|error| error.reason)
+        };
+        assert_eq!([&configuration, &with_directory].map(resolve_creditor), expected, "{system}");
+    }
+}
+
+#[test]
 fn the_application_header_may_address_the_network() {
     let address_message = |receiver: &str, in_transaction: &str| {
         let header =
@@ -463,13 +492,24 @@ fn end_to_end_id_is_the_last_resort_and_placeholders_are_refused() {
     ]);
 }
 
+/// Its creditor would withhold the payload of a payment that has settled.
+#[test]
+fn a_message_that_another_parser_reads_differently_is_refused() {
+    let amount = "<IntrBkSttlmAmt Ccy='EUR'>9000</IntrBkSttlmAmt>";
+    assert_results([
+        (edit_text(PACS008, "125.50", "1<!-- comment -->25<![CDATA[.5]]>"), "FF01"),
+        (edit_text(PACS008, "<PmtId>", &format!("<Purp>{amount}</Purp><PmtId>")), "FF01"),
+        (edit_text(PACS008, "UTF-8", "UTF-7"), "FF01"),
+    ]);
+}
+
 #[test]
 fn a_split_message_has_nothing_about_the_other_transactions() {
     let extra = "<p:SplmtryData>SECRET</p:SplmtryData></p:FICdtTrf><!-- SECRET -->";
     let text = edit_text(PACS009, "</p:FICdtTrf>", extra)
         .replace("<p:Document>", "<AppHdr><Sgntr>SECRET</Sgntr></AppHdr><p:Document>")
         .replace("</p:GrpHdr>", "</p:GrpHdr><!-- SECRET -->")
-        .replace("NbOfTxs>2", "NbOfTxs><!-- SECRET --><![CDATA[2]]>");
+        .replace("NbOfTxs>2", "NbOfTxs><![CDATA[2]]>");
     let extract_second = |text: &str| {
         let payload = Message::parse(text.as_bytes()).unwrap().extract_transaction(1).concat();
         String::from_utf8(payload).unwrap()

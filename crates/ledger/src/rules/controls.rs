@@ -106,16 +106,16 @@ impl<Index> BlockContext<'_, Index> {
         Ok(())
     }
 
-    /// Counts a `posting` of `entry`, unless that is funding or defunding.
+    /// Counts a `posting` of a payment between `parties`, unless that is funding or defunding.
     #[inline]
-    pub(super) fn add_to_window_limits(&mut self, entry: &Entry, posting: Posting) {
+    pub(super) fn add_to_window_limits(&mut self, parties: [AccountId; 2], posting: Posting) {
         if self.accounts.get_account(posting.account).window_limits.is_empty()
-            || entry.has_party(OPERATOR)
+            || parties.contains(&OPERATOR)
         {
             return;
         }
-        let counterparty =
-            if posting.amount < 0 { entry.instruction.creditor } else { entry.debtor };
+        let [debtor, creditor] = parties;
+        let counterparty = if posting.amount < 0 { creditor } else { debtor };
         let account = self.accounts.get_account_mut(posting.account);
         for creditor in [None, Some(counterparty)] {
             if let Ok(index) = account.find_window_limit(posting.currency, creditor) {
@@ -151,7 +151,7 @@ impl<Index> BlockContext<'_, Index> {
                 amount,
                 ..Instruction::from_kind(id, Kind::BalanceAlert { is_low })
             };
-            self.post_entry(Entry { debtor: member, instruction, outcome: Outcome::Recorded });
+            self.post_entry(|| Entry { debtor: member, instruction, outcome: Outcome::Recorded });
         }
     }
 }

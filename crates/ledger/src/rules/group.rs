@@ -15,6 +15,7 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
         let mut groups = bundle.iter_groups().peekable();
         while let Some(group) = groups.next() {
             let first = &group[0];
+            self.prefetch_after(first);
             if let Kind::LinkedTransfer { link } = first.kind {
                 let later_legs = std::iter::from_fn(|| groups.next_if(|x| x[0].kind == first.kind));
                 let legs = Vec::from_iter([group].into_iter().chain(later_legs));

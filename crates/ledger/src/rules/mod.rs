@@ -23,8 +23,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::hash_value;
 use pelham_types::{
     AccountId, BlockId, BlockVersion, Bundle, Configuration, Digest, Entry, FIRST_RULE_VERSION,
-    Height, Instruction, Outcome, RuleCommitment, RuleVersion,
+    Height, Instruction, Outcome, Posting, RuleCommitment, RuleVersion,
 };
+use prefetch_index::prefetch_index;
 
 use self::{day::BusinessDay, open_payment::Decision};
 pub use self::{
@@ -36,6 +37,10 @@ use crate::{
     Balances, IdClaim, TransferIndex,
     state::{AccountTable, OpenPayments},
 };
+
+/// Execution starts loading the instruction that is this many ahead.
+const PREFETCH_DISTANCE: usize = 6;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// The state that only rule versions from 4 have, with the roots of their tables. Headers commit to
 /// all of it.
@@ -53,6 +58,7 @@ pub struct RuleState {
     last_offsetting: (u64, u64),
     pub(crate) accounts_root: Digest,
     pub(crate) open_payments_root: Digest,
+    pub(crate) bucket_digests: Vec<(AccountId, Digest)>,
 }
 
 /// One block, while it is executed.
@@ -96,6 +102,7 @@ impl RuleState {
             last_offsetting: (0, 0),
             accounts_root: Digest::ZERO,
             open_payments_root: Digest::ZERO,
+            bucket_digests: Vec::new(),
         }
     }
 
@@ -105,6 +112,7 @@ impl RuleState {
             digest: hash_value("pelham/rule-state", self),
             accounts_root: self.accounts_root,
             activity_root,
+            bucket_digests: self.bucket_digests.clone(),
             time_decrease_heights: self.clock.get_decrease_heights().to_vec(),
             is_time_reset_pending: self.clock.is_reset_pending(),
         }
@@ -119,7 +127,11 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
     ) -> Result<BlockResults, Index::Error> {
         self.extend_accounts();
         let day_reports = self.advance_day();
-        for (bundle_index, bundle) in bundles.enumerate() {
+        let mut bundles = bundles.enumerate().peekable();
+        while let Some((bundle_index, bundle)) = bundles.next() {
+            if let Some(next) = bundles.peek().and_then(|(_, next)| next.instructions.first()) {
+                (0..PREFETCH_DISTANCE).for_each(|index| prefetch_item::<Instruction>(next, index));
+            }
             self.execute_bundle(bundle_index, bundle)?;
         }
         if self.rule_state.is_some() {
@@ -200,19 +212,47 @@ impl<Index> BlockContext<'_, Index> {
     }
 
     /// Adds the entry of a claimed id.
+    #[inline]
     fn append_entry(&mut self, debtor: AccountId, instruction: &Instruction, outcome: Outcome) {
         self.results.outcomes.push(Some(outcome));
-        self.post_entry(Entry { debtor, instruction: *instruction, outcome });
+        self.post_entry(|| Entry { debtor, instruction: *instruction, outcome });
     }
 
-    /// Adds `entry`, and applies its postings. Nothing else changes a booked balance.
+    /// Adds an entry, and applies its postings. Nothing else changes a booked balance.
+    ///
+    /// `build_entry` writes to the list directly. A copy on the stack, or reading the list back, would
+    /// wait for the earlier stores.
+    #[inline(always)]
+    fn post_entry(&mut self, build_entry: impl Fn() -> Entry) {
+        let entry = build_entry();
+        let (parties, postings) =
+            ([entry.debtor, entry.instruction.creditor], entry.get_postings());
+        self.results.entries.extend(std::iter::once_with(build_entry));
+        postings.for_each(|posting| self.apply_posting(parties, posting));
+    }
+
     #[inline]
-    fn post_entry(&mut self, entry: Entry) {
-        for posting in entry.get_postings() {
-            self.balances.apply_posting(posting);
-            self.add_to_day_totals(posting);
-            self.add_to_window_limits(&entry, posting);
+    fn apply_posting(&mut self, parties: [AccountId; 2], posting: Posting) {
+        self.balances.apply_posting(posting);
+        self.add_to_day_totals(posting);
+        self.add_to_window_limits(parties, posting);
+    }
+
+    /// Starts loading the memory that is read and written [`PREFETCH_DISTANCE`] instructions after
+    /// `instruction`. Another thread has decoded that, rounds ago.
+    #[inline]
+    fn prefetch_after(&self, instruction: &Instruction) {
+        prefetch_item::<Instruction>(instruction, PREFETCH_DISTANCE);
+        if let Some(entry) = self.results.entries.last() {
+            prefetch_item::<Entry>(&entry.instruction, PREFETCH_DISTANCE);
         }
-        self.results.entries.push(entry);
+    }
+}
+
+/// Starts loading as many bytes as an `Item` has, from `index` of those after `start`.
+#[inline]
+fn prefetch_item<Item>(start: &Instruction, index: usize) {
+    for offset in (0..size_of::<Item>()).step_by(CACHE_LINE_BYTES) {
+        prefetch_index(start.id.as_bytes(), index * size_of::<Item>() + offset);
     }
 }

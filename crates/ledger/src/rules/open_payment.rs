@@ -3,6 +3,8 @@
 //! Whatever ends a payment takes it out of the table, and only a payment that was taken gets a
 //! completion. So none gets two.
 
+use std::{cmp::Reverse, collections::BinaryHeap};
+
 use pelham_types::{
     Bundle, Entry, Instruction, Kind, LinkLeg, MAX_OPEN_DURATION_MS, Outcome, ReasonCode,
     client_protocol::Cursor,
@@ -49,7 +51,7 @@ impl<Index> BlockContext<'_, Index> {
         let open_count = self.accounts.get_account(terms.debtor).open_payment_count;
         let free_count =
             self.configuration.get_open_payment_limit(terms.debtor).saturating_sub(open_count);
-        let pair_count = self.open_payments.count_pair_payments(terms.debtor, terms.creditor);
+        let pair_count = self.open_payments.count_pair_payments(&terms);
         require(2 * pair_count < free_count, Outcome::TooManyOpenPayments)?;
         let payment =
             OpenPayment { first_entry: self.get_next_cursor(), terms, deadline_ms, condition };
@@ -64,7 +66,7 @@ impl<Index> BlockContext<'_, Index> {
 
     pub(super) fn complete_decisions(&mut self) {
         let decisions = std::mem::take(&mut self.decisions);
-        self.results.entries.reserve(decisions.len());
+        self.results.entries.reserve_exact(decisions.len());
         for decision in decisions {
             match decision {
                 Decision::Accept(payment) => self.settle_reservation(payment),
@@ -76,17 +78,28 @@ impl<Index> BlockContext<'_, Index> {
         }
     }
 
-    /// Ends the payments whose deadlines have passed, the earliest first.
+    /// Ends the payments whose deadlines have passed, in ledger order.
+    ///
+    /// Debtors share the budget equally: the one that has used the least of it gives its earliest
+    /// deadline next, and is charged for all legs of a link. So no debtor's backlog delays another's.
     pub(super) fn expire_payments(&mut self) {
-        let max_entry_count = self.results.entries.len() + MAX_BLOCK_EXPIRIES;
-        while self.results.entries.len() < max_entry_count
-            && let Some(payment) = self.open_payments.find_expired_payment(self.time_ms)
+        let debtors = self.open_payments.sweep_pages(self.time_ms);
+        let mut usages = BinaryHeap::from_iter(debtors.into_iter().map(|x| Reverse((0, x))));
+        let mut payments = Vec::new();
+        while payments.len() < MAX_BLOCK_EXPIRIES
+            && let Some(Reverse((used_count, debtor))) = usages.pop()
         {
-            let mut payments = self.take_other_legs(payment.terms.debtor, payment.condition);
-            payments.push(self.open_payments.take_payment(payment.first_entry));
-            payments.sort_by_key(|payment| payment.first_entry);
-            payments.iter().for_each(|x| self.complete_payment(x, Outcome::Expired, None));
+            if let Some(first_entry) = self.open_payments.find_overdue_payment(debtor, self.time_ms)
+            {
+                let payment = self.open_payments.take_payment(first_entry);
+                let other_legs = self.take_other_legs(debtor, payment.condition);
+                usages.push(Reverse((used_count + 1 + other_legs.len(), debtor)));
+                payments.extend(other_legs.into_iter().chain([payment]));
+            }
         }
+        payments.sort_by_cached_key(|payment| payment.first_entry);
+        self.results.entries.reserve_exact(payments.len());
+        payments.iter().for_each(|payment| self.complete_payment(payment, Outcome::Expired, None));
     }
 
     /// Writes the final entry of a `payment` that was taken out of the table.
@@ -100,9 +113,14 @@ impl<Index> BlockContext<'_, Index> {
         self.open_payments.release_payment(payment);
         let LinkLeg { debtor, id, creditor, currency, amount } = payment.terms;
         let kind = Kind::Completion { first_entry: payment.first_entry, reason_code };
-        let instruction =
-            Instruction { kind, ..Instruction::new(id, creditor, currency, amount, &[]) };
-        self.post_entry(Entry { debtor, instruction, outcome });
+        self.post_entry(|| Entry {
+            debtor,
+            instruction: Instruction {
+                kind,
+                ..Instruction::new(id, creditor, currency, amount, &[])
+            },
+            outcome,
+        });
     }
 
     /// Adds `payment` to its debtor's counters if `sign` is 1, and subtracts it if that is -1.

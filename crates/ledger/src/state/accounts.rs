@@ -1,16 +1,16 @@
 //! Each account's [`AccountState`], and the reads that prove it.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use pelham_types::{AccountId, AccountState, CertifiedAccount, HeaderProof, StateProof};
 
-use super::{ActivityTable, Balances, MerkleTable};
+use super::{ActivityTable, Balances, MerkleTable, Shared};
 
-static INITIAL_STATE: LazyLock<Arc<AccountState>> = LazyLock::new(Arc::default);
+static INITIAL_STATE: LazyLock<Shared<AccountState>> = LazyLock::new(Shared::default);
 
 /// A row for each member from the first block of version 4, and none before.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct AccountTable(pub MerkleTable<Arc<AccountState>>);
+pub(crate) struct AccountTable(pub MerkleTable<Shared<AccountState>>);
 
 /// All accounts after one block.
 #[derive(Clone, Debug)]
@@ -33,8 +33,9 @@ impl AccountTable {
 
     /// # Panics
     /// If `member` has no row.
+    #[inline]
     pub fn get_account_mut(&mut self, member: AccountId) -> &mut AccountState {
-        Arc::make_mut(&mut self.0.get_row_mut(member.into()).expect("the member exists")[0])
+        Shared::make_mut(&mut self.0.get_row_mut(member.into()).expect("the member exists")[0])
     }
 
     pub fn extend_to(&mut self, member_count: usize) {

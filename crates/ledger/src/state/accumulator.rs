@@ -10,6 +10,9 @@ use pelham_types::{
 use super::MerkleTable;
 use crate::IdChain;
 
+/// So many entries fit in the L1 cache.
+const CHUNK_ENTRIES: usize = 128;
+
 /// Counters and the ID chain over all blocks from height 1.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateAccumulator {
@@ -33,6 +36,18 @@ impl StateAccumulator {
         batch_count: usize,
         entries: &[Entry],
     ) -> Vec<u8> {
+        self.add_block_with(height, account_count, batch_count, entries, |_| ())
+    }
+
+    /// Like [`Self::add_block`], and passes `on_chunk` consecutive entries while they are in the CPU cache.
+    pub(crate) fn add_block_with(
+        &mut self,
+        height: Height,
+        account_count: usize,
+        batch_count: usize,
+        entries: &[Entry],
+        mut on_chunk: impl FnMut(&[Entry]),
+    ) -> Vec<u8> {
         self.entry_count += entries.len() as u64;
         self.batch_count += batch_count as u64;
         let table = &mut self.activity.0;
@@ -43,14 +58,19 @@ impl StateAccumulator {
                 activity.last_height = height;
             }
         };
-        for run in entries.chunk_by(|first, second| first.debtor == second.debtor) {
-            count_entries(run[0].debtor, run.len());
-            for entry in run.iter().filter(|entry| entry.instruction.creditor != entry.debtor) {
-                count_entries(entry.instruction.creditor, 1);
+        let mut id_bytes = Vec::with_capacity(IdChain::count_bytes(entries.len() as u64) as usize);
+        for chunk in entries.chunks(CHUNK_ENTRIES) {
+            on_chunk(chunk);
+            for run in chunk.chunk_by(|first, second| first.debtor == second.debtor) {
+                count_entries(run[0].debtor, run.len());
+                for entry in run.iter().filter(|entry| entry.instruction.creditor != entry.debtor) {
+                    count_entries(entry.instruction.creditor, 1);
+                }
             }
+            id_bytes.extend(self.id_chain.append_ids(chunk.iter().map(Entry::get_key)));
         }
         table.commit_rows();
-        self.id_chain.append_ids(entries.iter().map(Entry::get_key))
+        id_bytes
     }
 
     /// Returns the ID chain.

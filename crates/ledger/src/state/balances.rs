@@ -12,8 +12,30 @@ use super::MerkleTable;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Balances {
     currencies: Arc<Vec<CurrencyCode>>,
+    #[borsh(skip)]
+    column_hints: ColumnHints,
     /// A row for each member, with a cell for each currency.
     amounts: MerkleTable<i64>,
+}
+
+/// For each hash of a currency code, the column of one currency with that hash. A search of the
+/// columns would mispredict a branch in each of the five look-ups of a payment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct ColumnHints([u8; 256]);
+
+impl ColumnHints {
+    fn new(currencies: &[CurrencyCode]) -> Self {
+        let mut hints = [0; 256];
+        for (column, code) in (0..=u8::MAX).zip(currencies) {
+            hints[Self::hash_code(*code)] = column;
+        }
+        Self(hints)
+    }
+
+    #[inline]
+    fn hash_code(CurrencyCode([x, y, z]): CurrencyCode) -> usize {
+        (u32::from_le_bytes([x, y, z, 0]).wrapping_mul(0x9e37_79b1) >> 24) as usize
+    }
 }
 
 impl Balances {
@@ -23,7 +45,7 @@ impl Balances {
             Vec::from_iter(configuration.currencies.iter().map(|currency| currency.code));
         let mut amounts = MerkleTable::from_cells(currencies.len(), &[]);
         amounts.extend_to(configuration.members.len(), &0);
-        Self { currencies: currencies.into(), amounts }
+        Self { column_hints: ColumnHints::new(&currencies), currencies: currencies.into(), amounts }
     }
 
     /// Adds zero balances for the members and currencies that `configuration` has gained.
@@ -111,6 +133,15 @@ impl Balances {
 
     #[inline]
     fn find_column(&self, currency: CurrencyCode) -> Option<usize> {
+        let hint = usize::from(self.column_hints.0[ColumnHints::hash_code(currency)]);
+        match self.currencies.get(hint) == Some(&currency) {
+            true => Some(hint),
+            false => self.search_columns(currency),
+        }
+    }
+
+    #[cold]
+    fn search_columns(&self, currency: CurrencyCode) -> Option<usize> {
         self.currencies.iter().position(|code| *code == currency)
     }
 }
@@ -122,6 +153,10 @@ impl BorshDeserialize for Balances {
         let has_rows = !currencies.is_empty() && amounts.len().is_multiple_of(currencies.len());
         let amounts =
             MerkleTable::from_cells(if has_rows { currencies.len() } else { 1 }, &amounts);
-        Ok(Self { currencies: currencies.into(), amounts })
+        Ok(Self {
+            column_hints: ColumnHints::new(&currencies),
+            currencies: currencies.into(),
+            amounts,
+        })
     }
 }

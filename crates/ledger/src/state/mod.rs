@@ -5,12 +5,14 @@ mod accounts;
 mod accumulator;
 mod balances;
 mod open_payments;
+mod shared;
 mod sorted_map;
 mod table;
 
 pub(crate) use self::{
     accounts::AccountTable,
     open_payments::{Condition, OpenPayment, OpenPayments, Page, QueueId, RingPosition},
+    shared::Shared,
     table::{MerkleTable, TableBuilder, TableOutline},
 };
 pub use self::{

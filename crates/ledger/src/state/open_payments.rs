@@ -4,12 +4,10 @@
 //! a block changes few pages, and no index by the random transfer id exists. Headers commit to the
 //! pages. The indexes follow from them.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_types::{AccountId, CurrencyCode, Digest, Link, LinkLeg, client_protocol::Cursor};
 
-use super::{MerkleTable, sorted_map::SortedMap};
+use super::{MerkleTable, Shared, sorted_map::SortedMap};
 
 const MAX_PAGE_PAYMENTS: usize = 32;
 /// A page with at most this many payments moves into the one before it, if that has room. So no
@@ -53,23 +51,25 @@ pub(crate) struct Page {
 
 /// A debtor and a currency.
 pub(crate) type QueueId = (AccountId, CurrencyCode);
-/// A deadline, and the first entry that orders equal ones.
-type ExpiryKey = (u64, Cursor);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct OpenPayments {
-    pages: MerkleTable<Arc<Page>>,
-    /// For the start of each used page, its row and its key in `expiries`.
-    page_rows: SortedMap<Cursor, (u32, ExpiryKey)>,
+    pages: MerkleTable<Shared<Page>>,
+    /// For the start of each used page, its row and its deadline bound. Each of its payments with an
+    /// earlier deadline is in `overdue`.
+    page_rows: SortedMap<Cursor, (u32, u64)>,
     unused_rows: SortedMap<u32, ()>,
-    /// For each used page, a lower bound on the keys of its payments. Only a sweep raises it.
-    expiries: SortedMap<ExpiryKey, ()>,
+    /// The deadline bound and the start of each used page. Only a sweep raises a bound.
+    deadline_bounds: SortedMap<(u64, Cursor), ()>,
+    /// The debtor, the deadline and the first entry of each payment that a sweep has found overdue.
+    /// So a payment that is answered in time has no index item of its own.
+    overdue: SortedMap<(AccountId, u64, Cursor), ()>,
     /// The queued payments with their deadlines, by queue, priority (false is urgent) and first entry.
     queues: SortedMap<(QueueId, bool, Cursor), (LinkLeg, u64)>,
     /// The first entries of linked reservations, by link, leg index and debtor.
     legs: SortedMap<(Digest, u8, u8, AccountId), Cursor>,
-    /// The number of payments and their reserved amount, by debtor, creditor and currency.
-    pair_totals: SortedMap<(AccountId, AccountId, CurrencyCode), (u32, i64)>,
+    /// The number of payments and their reserved amount, by [`get_pair_key`].
+    pair_totals: SortedMap<u64, (u32, i64)>,
 }
 
 impl OpenPayment {
@@ -81,18 +81,18 @@ impl OpenPayment {
         }
     }
 
-    fn get_expiry_key(&self) -> ExpiryKey {
-        (self.deadline_ms, self.first_entry)
+    fn get_overdue_key(&self) -> (AccountId, u64, Cursor) {
+        (self.terms.debtor, self.deadline_ms, self.first_entry)
     }
 }
 
 impl OpenPayments {
     /// Builds the indexes of `pages`.
-    pub fn from_pages(pages: MerkleTable<Arc<Page>>) -> Self {
+    pub fn from_pages(pages: MerkleTable<Shared<Page>>) -> Self {
         let mut table = Self { pages: pages.clone(), ..Self::default() };
         for (row, page) in (0..).zip(pages.iter_cells()) {
-            match page.payments.iter().map(OpenPayment::get_expiry_key).min() {
-                Some(key) => table.set_expiry_key(page.start, row, None, key),
+            match page.payments.iter().map(|payment| payment.deadline_ms).min() {
+                Some(bound_ms) => table.set_deadline_bound(page.start, row, None, bound_ms),
                 None => table.unused_rows.insert_value(row, ()),
             }
             page.payments.iter().for_each(|payment| table.index_payment(payment));
@@ -100,7 +100,7 @@ impl OpenPayments {
         table
     }
 
-    pub fn get_pages(&self) -> &MerkleTable<Arc<Page>> {
+    pub fn get_pages(&self) -> &MerkleTable<Shared<Page>> {
         &self.pages
     }
 
@@ -122,19 +122,20 @@ impl OpenPayments {
 
     /// Adds `payment`, whose first entry must be the latest.
     pub fn insert_payment(&mut self, payment: OpenPayment) {
-        let key = payment.get_expiry_key();
         let last = self.page_rows.get_last().copied();
-        let (start, row, old_key) = match last {
-            Some((start, (row, key))) if self.get_page(row).payments.len() < MAX_PAGE_PAYMENTS => {
-                (start, row, Some(key))
+        let (start, row, old_bound_ms) = match last {
+            Some((start, (row, bound_ms)))
+                if self.get_page(row).payments.len() < MAX_PAGE_PAYMENTS =>
+            {
+                (start, row, Some(bound_ms))
             }
             _ => (payment.first_entry, self.allocate_row(), None),
         };
         let page = self.get_page_mut(row);
         page.start = start;
         page.payments.push(payment);
-        if old_key.is_none_or(|old_key| key < old_key) {
-            self.set_expiry_key(start, row, old_key, key);
+        if old_bound_ms.is_none_or(|bound_ms| payment.deadline_ms < bound_ms) {
+            self.set_deadline_bound(start, row, old_bound_ms, payment.deadline_ms);
         }
         self.index_payment(&payment);
     }
@@ -146,15 +147,16 @@ impl OpenPayments {
         first_entry: Cursor,
         is_selected: impl FnOnce(&OpenPayment) -> bool,
     ) -> Option<OpenPayment> {
-        let &(start, (row, key)) = self.page_rows.find_last_up_to(&first_entry)?;
+        let &(start, (row, bound_ms)) = self.page_rows.find_last_up_to(&first_entry)?;
         let payments = &self.get_page(row).payments;
         let index = payments.binary_search_by_key(&first_entry, |x| x.first_entry).ok();
         let index = index.filter(|index| is_selected(&payments[*index]))?;
         let payments = &mut self.get_page_mut(row).payments;
         let payment = payments.remove(index);
         if payments.len() <= SPARSE_PAGE_PAYMENTS {
-            self.dissolve_page(start, row, key);
+            self.dissolve_page(start, row, bound_ms);
         }
+        self.overdue.remove_value(payment.get_overdue_key());
         let LinkLeg { debtor, currency, .. } = payment.terms;
         match payment.condition {
             Condition::Answer => {}
@@ -176,44 +178,67 @@ impl OpenPayments {
 
     /// Subtracts a payment that was taken from the totals of its pair.
     pub fn release_payment(&mut self, payment: &OpenPayment) {
-        let LinkLeg { debtor, creditor, currency, .. } = payment.terms;
-        self.pair_totals.update_value((debtor, creditor, currency), |totals| {
+        self.pair_totals.update_value(get_pair_key(&payment.terms), |totals| {
             let (count, reserved) = totals.filter(|(count, _)| *count > 1)?;
             Some((count - 1, reserved - payment.get_reserved_amount()))
         });
     }
 
-    /// Returns a lower bound on the deadlines. [`Self::find_expired_payment`] raises one that has passed.
+    /// Returns a lower bound on the deadlines. [`Self::sweep_pages`] raises one that has passed.
     pub fn get_deadline_bound_ms(&self) -> Option<u64> {
-        self.expiries.get_first().map(|((deadline_ms, _), ())| *deadline_ms)
+        let bound_ms = self.deadline_bounds.get_first().map(|((bound_ms, _), ())| *bound_ms);
+        self.iter_first_overdue().map(|(_, deadline_ms, _)| deadline_ms).chain(bound_ms).min()
     }
 
-    /// Returns the payment with the earliest deadline, if that is before `time_ms`.
-    pub fn find_expired_payment(&mut self, time_ms: u64) -> Option<OpenPayment> {
-        loop {
-            let &(bound, ()) = self
-                .expiries
-                .get_first()
-                .filter(|((deadline_ms, _), ())| *deadline_ms < time_ms)?;
-            let &(start, (row, _)) = self.page_rows.find_last_up_to(&bound.1)?;
-            let payment = *self.get_page(row).payments.iter().min_by_key(|x| x.get_expiry_key())?;
-            if payment.get_expiry_key() == bound {
-                return Some(payment);
+    /// Indexes the payments whose deadlines are before `time_ms`, and returns their debtors.
+    pub fn sweep_pages(&mut self, time_ms: u64) -> Vec<AccountId> {
+        let mut keys = Vec::new();
+        while let Some(&((bound_ms, start), ())) = self.deadline_bounds.get_first()
+            && bound_ms < time_ms
+        {
+            let &(row, _) = self.page_rows.get_value(&start).expect("a bound has a page");
+            let mut next_bound_ms = u64::MAX;
+            for payment in &self.get_page(row).payments {
+                if payment.deadline_ms >= time_ms {
+                    next_bound_ms = next_bound_ms.min(payment.deadline_ms);
+                } else if payment.deadline_ms >= bound_ms {
+                    keys.push(payment.get_overdue_key());
+                }
             }
-            self.set_expiry_key(start, row, Some(bound), payment.get_expiry_key());
+            self.set_deadline_bound(start, row, Some(bound_ms), next_bound_ms);
         }
+        keys.into_iter().for_each(|key| self.overdue.insert_value(key, ()));
+        // After a decrease of ledger time, an indexed payment may no longer be overdue.
+        let firsts = self.iter_first_overdue().filter(|(_, deadline_ms, _)| *deadline_ms < time_ms);
+        firsts.map(|(debtor, ..)| debtor).collect()
     }
 
-    /// Returns the number of `debtor`'s payments to `creditor`.
-    pub fn count_pair_payments(&self, debtor: AccountId, creditor: AccountId) -> u32 {
-        let totals = self.pair_totals.iter_from((debtor, creditor, CurrencyCode([0; 3])));
-        let totals = totals.take_while(|(key, _)| (key.0, key.1) == (debtor, creditor));
+    /// Returns the first entry of `debtor`'s payment with the earliest deadline, if that is before
+    /// `time_ms`, which [`Self::sweep_pages`] has been given.
+    pub fn find_overdue_payment(&self, debtor: AccountId, time_ms: u64) -> Option<Cursor> {
+        let (key, ()) = self.overdue.iter_from((debtor, 0, Cursor::default())).next()?;
+        (key.0 == debtor && key.1 < time_ms).then_some(key.2)
+    }
+
+    /// Iterates over the first key of each debtor in `overdue`.
+    fn iter_first_overdue(&self) -> impl Iterator<Item = (AccountId, u64, Cursor)> {
+        let find_next = |&(debtor, ..): &(AccountId, u64, Cursor)| {
+            Some(self.overdue.iter_from((debtor, u64::MAX, LAST_CURSOR)).next()?.0)
+        };
+        std::iter::successors(self.overdue.get_first().map(|(key, ())| *key), find_next)
+    }
+
+    /// Returns the number of payments from the debtor of `terms` to its creditor, in all currencies.
+    pub fn count_pair_payments(&self, terms: &LinkLeg) -> u32 {
+        let pair = get_pair_key(terms) >> 32;
+        let totals =
+            self.pair_totals.iter_from(pair << 32).take_while(|(key, _)| key >> 32 == pair);
         totals.map(|(_, (count, _))| count).sum()
     }
 
     /// Returns the amount that is reserved for the debtor, the creditor and the currency of `terms`.
     pub fn get_pair_reserved(&self, terms: &LinkLeg) -> i64 {
-        let totals = self.pair_totals.get_value(&(terms.debtor, terms.creditor, terms.currency));
+        let totals = self.pair_totals.get_value(&get_pair_key(terms));
         totals.map_or(0, |(_, reserved)| *reserved)
     }
 
@@ -240,8 +265,8 @@ impl OpenPayments {
 
     fn index_payment(&mut self, payment: &OpenPayment) {
         let &OpenPayment { first_entry, terms, deadline_ms, condition } = payment;
-        let LinkLeg { debtor, creditor, currency, .. } = terms;
-        self.pair_totals.update_value((debtor, creditor, currency), |totals| {
+        let LinkLeg { debtor, currency, .. } = terms;
+        self.pair_totals.update_value(get_pair_key(&terms), |totals| {
             let (count, reserved) = totals.unwrap_or_default();
             Some((count + 1, reserved.saturating_add(payment.get_reserved_amount())))
         });
@@ -260,42 +285,31 @@ impl OpenPayments {
         }
     }
 
-    /// Frees the page at `start`, whose expiry key is `key`, if it is empty or the previous page has
-    /// room for its payments.
-    fn dissolve_page(&mut self, start: Cursor, row: u32, key: ExpiryKey) {
-        let page = self.get_page(row);
-        if let Some(least_key) = page.payments.iter().map(OpenPayment::get_expiry_key).min() {
+    /// Frees the page at `start`, whose deadline bound is `bound_ms`, if it is empty or the previous
+    /// page has room for its payments.
+    fn dissolve_page(&mut self, start: Cursor, row: u32, bound_ms: u64) {
+        let payment_count = self.get_page(row).payments.len();
+        if payment_count > 0 {
             let previous = self.page_rows.find_last_before(&start).filter(|(_, (row, _))| {
-                self.get_page(*row).payments.len() + page.payments.len() <= MAX_PAGE_PAYMENTS
+                self.get_page(*row).payments.len() + payment_count <= MAX_PAGE_PAYMENTS
             });
-            let Some(&(previous_start, (previous_row, previous_key))) = previous else { return };
+            let Some(&(previous_start, (previous_row, previous_ms))) = previous else { return };
             let payments = std::mem::take(&mut self.get_page_mut(row).payments);
             self.get_page_mut(previous_row).payments.extend(payments);
-            self.expiries.remove_value(key);
-            self.set_expiry_key(
-                previous_start,
-                previous_row,
-                Some(previous_key),
-                previous_key.min(least_key),
-            );
-        } else {
-            self.expiries.remove_value(key);
+            if bound_ms < previous_ms {
+                self.set_deadline_bound(previous_start, previous_row, Some(previous_ms), bound_ms);
+            }
         }
         *self.get_page_mut(row) = Page::default();
+        self.deadline_bounds.remove_value((bound_ms, start));
         self.page_rows.remove_value(start);
         self.unused_rows.insert_value(row, ());
     }
 
-    fn set_expiry_key(
-        &mut self,
-        start: Cursor,
-        row: u32,
-        old_key: Option<ExpiryKey>,
-        key: ExpiryKey,
-    ) {
-        old_key.into_iter().for_each(|old_key| self.expiries.remove_value(old_key));
-        self.expiries.insert_value(key, ());
-        self.page_rows.insert_value(start, (row, key));
+    fn set_deadline_bound(&mut self, start: Cursor, row: u32, old_ms: Option<u64>, bound_ms: u64) {
+        old_ms.into_iter().for_each(|old_ms| self.deadline_bounds.remove_value((old_ms, start)));
+        self.deadline_bounds.insert_value((bound_ms, start), ());
+        self.page_rows.insert_value(start, (row, bound_ms));
     }
 
     /// Returns the lowest unused row, which may be a new one.
@@ -305,7 +319,7 @@ impl OpenPayments {
             return row;
         }
         let row = self.pages.get_row_count();
-        self.pages.extend_to(row + 1, &Arc::default());
+        self.pages.extend_to(row + 1, &Shared::default());
         row as u32
     }
 
@@ -314,8 +328,20 @@ impl OpenPayments {
     }
 
     fn get_page_mut(&mut self, row: u32) -> &mut Page {
-        Arc::make_mut(&mut self.pages.get_row_mut(row as usize).expect("an indexed row exists")[0])
+        Shared::make_mut(
+            &mut self.pages.get_row_mut(row as usize).expect("an indexed row exists")[0],
+        )
     }
+}
+
+/// Returns the debtor, the creditor and 32 bits for the currency as one integer, which a search
+/// compares without a branch.
+fn get_pair_key(
+    &LinkLeg { debtor, creditor, currency: CurrencyCode([x, y, z]), .. }: &LinkLeg,
+) -> u64 {
+    u64::from(debtor.0) << 48
+        | u64::from(creditor.0) << 32
+        | u64::from_le_bytes([x, y, z, 0, 0, 0, 0, 0])
 }
 
 impl PartialEq for OpenPayments {

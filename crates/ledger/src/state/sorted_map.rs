@@ -1,6 +1,6 @@
 //! An ordered map whose clones share all unchanged chunks.
 
-use std::sync::Arc;
+use super::Shared;
 
 /// A longer chunk is split. Two neighbors that fit in half of this are merged, so no order of
 /// removals leaves mostly empty chunks.
@@ -9,12 +9,14 @@ const MAX_CHUNK_ITEMS: usize = 128;
 #[derive(Clone, Debug)]
 pub(crate) struct SortedMap<K, V> {
     /// None is empty.
-    chunks: Vec<Arc<Vec<(K, V)>>>,
+    chunks: Vec<Shared<Vec<(K, V)>>>,
+    /// The first key of each chunk, so that a search reads only one chunk.
+    first_keys: Vec<K>,
 }
 
 impl<K, V> Default for SortedMap<K, V> {
     fn default() -> Self {
-        Self { chunks: Vec::new() }
+        Self { chunks: Vec::new(), first_keys: Vec::new() }
     }
 }
 
@@ -34,7 +36,7 @@ impl<K: Ord + Copy, V: Copy> SortedMap<K, V> {
     }
 
     fn find_last(&self, is_low: impl Fn(&K) -> bool) -> Option<&(K, V)> {
-        let chunk = self.chunks[..self.chunks.partition_point(|x| is_low(&x[0].0))].last()?;
+        let chunk = self.chunks[..self.first_keys.partition_point(&is_low)].last()?;
         chunk[..chunk.partition_point(|item| is_low(&item.0))].last()
     }
 
@@ -58,24 +60,31 @@ impl<K: Ord + Copy, V: Copy> SortedMap<K, V> {
     }
 
     pub fn remove_value(&mut self, key: K) {
-        self.update_value(key, |_| None);
+        // A miss must not copy a shared chunk.
+        if self.get_value(&key).is_some() {
+            self.update_value(key, |_| None);
+        }
     }
 
     /// Replaces the value of `key`. `None` stands for an absent one.
     pub fn update_value(&mut self, key: K, update: impl FnOnce(Option<V>) -> Option<V>) {
         if self.chunks.is_empty() {
-            return self.chunks.extend(update(None).map(|value| Arc::new(vec![(key, value)])));
+            if let Some(value) = update(None) {
+                self.insert_chunk(0, vec![(key, value)]);
+            }
+            return;
         }
         let chunk_index = self.find_chunk(&key);
-        let chunk = Arc::make_mut(&mut self.chunks[chunk_index]);
+        let chunk = Shared::make_mut(&mut self.chunks[chunk_index]);
         let index = chunk.binary_search_by(|item| item.0.cmp(&key));
         match (index, update(index.ok().map(|index| chunk[index].1))) {
             (Ok(index), Some(value)) => chunk[index].1 = value,
             (Err(index), Some(value)) => {
                 chunk.insert(index, (key, value));
+                self.first_keys[chunk_index] = chunk[0].0;
                 if chunk.len() > MAX_CHUNK_ITEMS {
                     let upper_half = chunk.split_off(MAX_CHUNK_ITEMS / 2);
-                    self.chunks.insert(chunk_index + 1, Arc::new(upper_half));
+                    self.insert_chunk(chunk_index + 1, upper_half);
                 }
             }
             (Ok(index), None) => {
@@ -88,21 +97,32 @@ impl<K: Ord + Copy, V: Copy> SortedMap<K, V> {
 
     /// Returns the index of the chunk in which `key` belongs.
     fn find_chunk(&self, key: &K) -> usize {
-        self.chunks.partition_point(|chunk| chunk[0].0 <= *key).saturating_sub(1)
+        self.first_keys.partition_point(|first_key| first_key <= key).saturating_sub(1)
     }
 
+    fn insert_chunk(&mut self, index: usize, chunk: Vec<(K, V)>) {
+        self.first_keys.insert(index, chunk[0].0);
+        self.chunks.insert(index, Shared::new(chunk));
+    }
+
+    fn remove_chunk(&mut self, index: usize) -> Shared<Vec<(K, V)>> {
+        self.first_keys.remove(index);
+        self.chunks.remove(index)
+    }
+
+    /// Restores the invariants after a removal from the chunk at `index`.
     fn merge_chunk(&mut self, index: usize) {
-        if self.chunks[index].is_empty() {
-            self.chunks.remove(index);
-            return;
-        }
+        let Some(&(first_key, _)) = self.chunks[index].first() else {
+            return drop(self.remove_chunk(index));
+        };
+        self.first_keys[index] = first_key;
         let is_small_pair = |first: &usize| {
             (self.chunks.get(*first..first + 2))
                 .is_some_and(|pair| pair[0].len() + pair[1].len() <= MAX_CHUNK_ITEMS / 2)
         };
         if let Some(first) = [index.saturating_sub(1), index].into_iter().find(is_small_pair) {
-            let second = self.chunks.remove(first + 1);
-            Arc::make_mut(&mut self.chunks[first]).extend_from_slice(&second);
+            let second = self.remove_chunk(first + 1);
+            Shared::make_mut(&mut self.chunks[first]).extend_from_slice(&second);
         }
     }
 }

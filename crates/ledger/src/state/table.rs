@@ -7,7 +7,8 @@ use std::{fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::{
-    MerkleTree, RangeProof, compute_top_node, hash_leaf, hash_leaves, join_top_nodes,
+    MerkleTree, RangeProof, compute_top_node, compute_top_nodes, hash_appended_leaves,
+    join_top_nodes,
 };
 use pelham_types::{Digest, wire};
 
@@ -112,8 +113,7 @@ impl<T: Clone + BorshSerialize> MerkleTable<T> {
 
     /// Hashes the changed rows.
     pub fn commit_rows(&mut self) {
-        let mut buffer = Vec::new();
-        self.chunks.iter_mut().for_each(|slot| slot.commit_rows(self.row_width, &mut buffer));
+        commit_slots(&mut self.chunks, self.row_width);
     }
 
     /// Returns the root over the rows, and over `last_leaf` after them.
@@ -223,31 +223,36 @@ impl<T: Clone + BorshSerialize> Slot<T> {
             Self::Dirty(_) => panic!("a table's hashes were read before commit_rows"),
         }
     }
+}
 
-    fn commit_rows(&mut self, row_width: usize, buffer: &mut Vec<u8>) {
-        let Self::Dirty(dirty) = self else { return };
-        let mut chunk = std::mem::replace(&mut **dirty, Chunk::new(row_width, Vec::new()));
-        buffer.clear();
-        let encode_row = |row: usize| {
-            let start = buffer.len();
-            wire::append_value(buffer, &chunk.cells[row * row_width..][..row_width]);
-            start..buffer.len()
-        };
-        let ranges = Vec::from_iter(iter_bits(chunk.dirty_rows).map(encode_row));
-        let leaves = match &ranges[..] {
-            [first, others @ ..] if others.iter().all(|range| range.len() == first.len()) => {
-                hash_leaves(buffer, first.len())
-            }
-            _ => ranges.into_iter().map(|range| hash_leaf(&buffer[range])).collect(),
-        };
+/// Hashes the changed rows of `slots`. All chunks share SIMD calls, since few rows of each change.
+fn commit_slots<T: Clone + BorshSerialize>(slots: &mut [Slot<T>], row_width: usize) {
+    let (mut dirty_slots, mut chunks) = (Vec::new(), Vec::new());
+    for slot in slots {
+        if let Slot::Dirty(chunk) = slot {
+            chunks.push(std::mem::replace(&mut **chunk, Chunk::new(row_width, Vec::new())));
+            dirty_slots.push(slot);
+        }
+    }
+    if chunks.is_empty() {
+        return;
+    }
+    let rows = chunks.iter().flat_map(|chunk| {
+        iter_bits(chunk.dirty_rows).map(|row| &chunk.cells[row * row_width..][..row_width])
+    });
+    let mut new_leaves =
+        hash_appended_leaves(rows, |row, buffer| wire::append_value(buffer, row)).into_iter();
+    let mut all_leaves = Vec::with_capacity(chunks.len() * CHUNK_ROWS);
+    for chunk in &mut chunks {
         chunk.leaves.resize(chunk.cells.len() / row_width, Digest::ZERO);
-        for (row, leaf) in iter_bits(std::mem::take(&mut chunk.dirty_rows)).zip(leaves) {
+        for (row, leaf) in iter_bits(std::mem::take(&mut chunk.dirty_rows)).zip(&mut new_leaves) {
             chunk.leaves[row] = leaf;
         }
-        *self = Self::Committed {
-            top_node: compute_top_node(chunk.leaves.clone()),
-            chunk: chunk.into(),
-        };
+        all_leaves.extend_from_slice(&chunk.leaves);
+    }
+    let top_nodes = compute_top_nodes(all_leaves, CHUNK_ROWS);
+    for ((slot, chunk), top_node) in dirty_slots.into_iter().zip(chunks).zip(top_nodes) {
+        *slot = Slot::Committed { top_node, chunk: chunk.into() };
     }
 }
 
@@ -274,7 +279,7 @@ impl<T: Clone + BorshSerialize + BorshDeserialize> TableBuilder<T> {
         u32::deserialize(&mut bytes).ok().filter(|count| *count as usize == row_count)?;
         let cells: Option<_> = (0..row_count).map(|_| T::deserialize(&mut bytes).ok()).collect();
         let mut slot = Slot::Dirty(Chunk::new(1, cells?).into());
-        slot.commit_rows(1, &mut Vec::new());
+        commit_slots(std::slice::from_mut(&mut slot), 1);
         (bytes.is_empty() && slot.get_top_node() == expected_node)
             .then(|| self.chunks[index] = Some(slot))
     }
@@ -300,6 +305,8 @@ fn iter_bits(bits: u32) -> impl Iterator<Item = usize> {
 
 #[cfg(test)]
 mod tests {
+    use pelham_crypto::merkle::hash_leaf;
+
     use super::*;
 
     #[test]

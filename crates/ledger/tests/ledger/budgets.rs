@@ -168,6 +168,33 @@ fn silent_creditor_and_full_debtors_block_no_other_payment() {
 }
 
 #[test]
+fn full_debtors_with_one_earlier_deadline_delay_no_other_expiry() {
+    let mut banks = Banks::new();
+    (0..MEMBER_COUNT).for_each(|bank| banks.add_payment(Kind::Transfer, OPERATOR.0, bank, 1 << 30));
+    (0..8).for_each(|debtor| banks.fill_cap(RESERVED, debtor, 1));
+    let later = Kind::Reservation { deadline_ms: START_MS + 10_001 };
+    (0..1000).for_each(|_| banks.add_payment(later, 10, 0, 1));
+    (0..5000).for_each(|_| banks.add_payment(later, 11, 0, 1));
+    banks.execute_block(0);
+    assert!(banks.fixture.ledger.count_open_payments() > 800_000);
+    for elapsed_ms in [10_002, 0] {
+        let entries = banks.execute_block(elapsed_ms);
+        assert_eq!(count_outcome(&entries, Outcome::Expired), MAX_BLOCK_EXPIRIES);
+        let count_expiries = |bank| entries.iter().filter(|x| x.debtor.0 == bank).count();
+        let small_count = if elapsed_ms > 0 { 1000 } else { 0 };
+        assert_eq!(count_expiries(10), small_count);
+        let share = (MAX_BLOCK_EXPIRIES - small_count) / 9;
+        assert!((0..8).chain([11]).all(|bank| (share..=share + 1).contains(&count_expiries(bank))));
+    }
+
+    // The selection follows from the committed state, whatever an index has swept.
+    let restored = borsh::from_slice(&borsh::to_vec(&banks.fixture.ledger).unwrap()).unwrap();
+    let expected = banks.execute_block(0);
+    banks.fixture.ledger = restored;
+    assert_eq!(banks.execute_block(0), expected);
+}
+
+#[test]
 fn removal_waits_for_a_members_own_payments_and_ends_those_to_it() {
     let mut banks = Banks::new();
     banks.add_payment(Kind::Transfer, OPERATOR.0, 0, 10);

@@ -118,7 +118,7 @@ impl<T: Copy + PartialEq> Mesh<T> {
             now_us = self.read_clock_us();
             let mut cost = ReadCost { size_bytes, item_count: 0, fragment_count: 0 };
             let sender_index =
-                self.handle_packets(now_us, &mut buffer[..size_bytes], &mut cost, deliver);
+                self.handle_packets(now_us, path, &mut buffer[..size_bytes], &mut cost, deliver);
             let source_id = sender_index.and_then(|index| self.record_path(now_us, index, path));
             if let (None, SocketId::Dedicated(index, SourceKind::Translated)) = (sender_index, id)
                 && let Some(Peer { route: Some(route), .. }) = &mut self.sockets.peers[index]
@@ -145,6 +145,7 @@ impl<T: Copy + PartialEq> Mesh<T> {
     fn handle_packets(
         &mut self,
         now_us: u64,
+        path: InboundPath,
         mut bytes: &mut [u8],
         cost: &mut ReadCost,
         deliver: &mut impl FnMut(usize, &[u8]),
@@ -167,6 +168,9 @@ impl<T: Copy + PartialEq> Mesh<T> {
                 peer.rejection = Some(Rejection::NotAuthentic);
                 return None;
             };
+            if let Some(route) = &mut peer.route {
+                route.detour.record_packet(now_us, [path.source, route.destination], plaintext);
+            }
             let reception =
                 self.endpoint.handle_packet(now_us, peer_index, id, plaintext, |message| {
                     cost.item_count += 1;

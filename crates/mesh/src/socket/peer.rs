@@ -1,7 +1,7 @@
 //! Finds a peer's address, and explains why its link does not work.
 //!
-//! Packets go only to an address that the peer's configured name resolves to. Following the source
-//! of its packets would let whoever copies one redirect the link.
+//! Packets go to an address that the peer's configured name resolves to, and a [detour](super::detour)
+//! only adds copies. Following the source of its packets would let whoever copies one redirect the link.
 
 use std::{
     io,

@@ -19,6 +19,8 @@ use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use super::{
+    cipher::Envelope,
+    detour::Detour,
     poller::{Registry, SocketId},
     sources::Sources,
 };
@@ -179,12 +181,14 @@ fn receive_with_destination(
 pub(super) struct UdpRoute {
     pub(super) destination: SocketAddr,
     pub(super) sources: Sources,
+    pub(super) detour: Detour,
     max_datagram_bytes: usize,
 }
 
 impl UdpRoute {
     pub(super) fn new(port: &UdpPort, destination: SocketAddr, sources: Sources) -> Self {
-        Self { destination, sources, max_datagram_bytes: port.query_datagram_bytes(destination) }
+        let max_datagram_bytes = port.query_datagram_bytes(destination);
+        Self { destination, sources, detour: Detour::default(), max_datagram_bytes }
     }
 
     pub(super) fn get_max_datagram_bytes(&self) -> usize {
@@ -200,10 +204,25 @@ impl UdpRoute {
         batch: &[IoSlice],
         datagram_bytes: usize,
     ) {
-        let mut result = self.send_segments(port, batch, datagram_bytes);
+        let get_number = || Some(Envelope::decode_prefix(&batch[0])?.get_packet_id().number);
+        let detour = self.detour.select_destination(now_us, get_number);
+        for destination in [self.destination].into_iter().chain(detour) {
+            self.send_batch_to(port, now_us, destination, batch, datagram_bytes);
+        }
+    }
+
+    fn send_batch_to(
+        &mut self,
+        port: &UdpPort,
+        now_us: u64,
+        destination: SocketAddr,
+        batch: &[IoSlice],
+        datagram_bytes: usize,
+    ) {
+        let mut result = self.send_segments(port, destination, batch, datagram_bytes);
         if result == Err(Errno::EAGAIN) && self.sources.configured.dedicated_socket.is_none() {
             self.sources.configured.isolate_source(port, now_us);
-            result = self.send_segments(port, batch, datagram_bytes);
+            result = self.send_segments(port, destination, batch, datagram_bytes);
         }
         if let Err(Errno::EMSGSIZE | Errno::EINVAL) = result {
             self.max_datagram_bytes = port.query_datagram_bytes(self.destination);
@@ -213,7 +232,7 @@ impl UdpRoute {
         // The route's MTU has shrunk, or its device can't segment.
         if let Err(Errno::EMSGSIZE | Errno::EINVAL | Errno::EIO) = result {
             for datagram in batch.chunks(2) {
-                let _ = self.send_segments(port, datagram, datagram_bytes);
+                let _ = self.send_segments(port, destination, datagram, datagram_bytes);
             }
         }
     }
@@ -225,13 +244,14 @@ impl UdpRoute {
     fn send_segments(
         &self,
         port: &UdpPort,
+        destination: SocketAddr,
         batch: &[IoSlice],
         datagram_bytes: usize,
     ) -> nix::Result<usize> {
         let descriptor = self.select_socket(port).as_raw_fd();
         let segment_bytes = datagram_bytes as u16;
         let control = (batch.len() > 2).then_some(ControlMessage::UdpGsoSegments(&segment_bytes));
-        let destination = SockaddrStorage::from(self.destination);
+        let destination = SockaddrStorage::from(destination);
         sendmsg(descriptor, batch, control.as_slice(), MsgFlags::empty(), Some(&destination))
     }
 }

@@ -550,3 +550,21 @@ fn status_follows_the_newest_packet_and_ignores_replays() {
         assert_eq!(get_status(&cluster), Some(u32::MAX));
     }
 }
+
+#[test]
+fn urgent_message_reaches_every_link_before_any_gets_a_large_one() {
+    let mut cluster = Cluster::start_connected(5, 1400);
+    cluster.publish(0, 1, &[1; 20_000], Priority::Optional);
+    cluster.publish(0, 2, &[2; 100], Priority::Urgent);
+    let mut has_urgent = Vec::new();
+    cluster.run(1, |_, packet| {
+        let contains = |byte| packet.bytes.windows(100).any(|window| window == [byte; 100]);
+        if packet.sender == 0 && (contains(1) || contains(2)) {
+            has_urgent.push(contains(2));
+        }
+        true
+    });
+    assert_eq!(has_urgent[..5], [true, true, true, true, false]);
+    cluster.run(2 * DELAY_MS, |_, _| true);
+    assert_eq!(cluster.delivered.len(), 8);
+}

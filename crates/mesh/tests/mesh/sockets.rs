@@ -365,3 +365,55 @@ fn link_stays_up_after_a_cut_off_behind_a_firewall_that_filters_source_ports() {
         nodes[1].messages.contains(&(0, b"after".to_vec()))
     });
 }
+
+/// The peer sends from another port of its configured IP address, as it does through a NAT whose flow
+/// from the configured port leads to its old inner address.
+#[test]
+fn peer_behind_a_stale_nat_flow_gets_copies_until_its_configured_port_works() {
+    let peers = create_peers(2);
+    let configured_port = UdpSocket::bind(&peers[1].address).unwrap();
+    let other_port = UdpSocket::bind((configured_port.local_addr().unwrap().ip(), 0)).unwrap();
+    let (inner_address, outer_address) = (find_free_address(), peers[0].address.clone());
+    for port in [&configured_port, &other_port] {
+        port.set_nonblocking(true).unwrap();
+    }
+    let mut nodes = start_nodes(&peers, 1);
+    let mut inner_peers = peers.clone();
+    inner_peers[0].address = other_port.local_addr().unwrap().to_string();
+    inner_peers[1].address = inner_address.to_string();
+    nodes.push(start_node(create_config(1, &inner_peers)));
+    // Returns the packets of node 0 that have arrived at each port.
+    let forward_packets = |is_flow_stale: bool| {
+        let (mut buffer, mut counts) = (vec![0; 1 << 16], [0; 2]);
+        for (index, port) in [&configured_port, &other_port].into_iter().enumerate() {
+            while let Ok((length, source)) = port.recv_from(&mut buffer) {
+                if source == inner_address {
+                    port.send_to(&buffer[..length], &outer_address).unwrap();
+                    continue;
+                }
+                counts[index] += 1;
+                if index == 1 || !is_flow_stale {
+                    other_port.send_to(&buffer[..length], inner_address).unwrap();
+                }
+            }
+        }
+        counts
+    };
+    // The messages outlast the first probe, which is lost.
+    let (started_at, mut message_count) = (Instant::now(), 0u32);
+    while message_count < 20 || started_at.elapsed() < Duration::from_secs(5) {
+        message_count += 1;
+        publish_message(&mut nodes[0], 1, &message_count.to_le_bytes());
+        poll_until(&mut nodes, |nodes| {
+            let [configured_count, other_count] = forward_packets(true);
+            assert!(configured_count >= other_count, "the configured port misses a packet");
+            nodes[1].messages.last() == Some(&(0, message_count.to_le_bytes().to_vec()))
+        });
+    }
+    let mut uncopied_count = 0;
+    poll_until(&mut nodes, |_| {
+        let [configured_count, other_count] = forward_packets(false);
+        uncopied_count = if other_count == 0 { uncopied_count + configured_count } else { 0 };
+        uncopied_count >= 8
+    });
+}

@@ -2,40 +2,31 @@
 
 use pelham_client::{CertifiedEntry, PayloadResult, Transfer, TransferContent, TransferResult};
 use pelham_iso20022::{IdElement, Message, Payment, Transaction, derive_fallback_id};
-use pelham_types::{CloseReason, Entry, Outcome, ReferenceHashes, TransferId};
+use pelham_types::{CloseReason, Entry, Outcome, TransferId};
 
 use super::MIN_MESSAGE_BYTES;
 use crate::{Ledger, Unavailable};
 
-/// Whether an old entry is a given transaction, apart from its creditor, currency and amount.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Comparison {
-    Equal,
-    Different,
-    /// No key decrypts the payload.
-    KeyLost,
-}
-
-/// What an old entry's payload holds.
-pub(super) enum Content {
+/// What an entry's payload holds.
+pub(crate) enum Content {
     Transaction(Box<Transaction>),
     /// No pacs.008, pacs.009 or pacs.004.
     Other,
     KeyLost,
 }
 
-/// Compares the member's legacy `entry` with `transaction`.
+/// Returns the result that the member's legacy `entry` gives `transaction`, whose values are not compared.
 pub(crate) async fn compare_transaction(
     ledger: &impl Ledger,
-    entry: &CertifiedEntry,
+    entry: CertifiedEntry,
     transaction: &Transaction,
-) -> Result<Comparison, Unavailable> {
-    Ok(match fetch_content(ledger, entry).await? {
+) -> Result<TransferResult, Unavailable> {
+    Ok(match fetch_content(ledger, &entry).await? {
         Content::Transaction(stored) if is_copy(entry.get_entry(), &stored, transaction) => {
-            Comparison::Equal
+            TransferResult::Certified(entry)
         }
-        Content::KeyLost => Comparison::KeyLost,
-        _ => Comparison::Different,
+        Content::KeyLost => TransferResult::Unverified(entry),
+        _ => TransferResult::Conflict(entry),
     })
 }
 
@@ -46,7 +37,7 @@ pub(crate) async fn find_paid_message(
     transaction: &Transaction,
     payment: Option<Payment>,
     id: Option<TransferId>,
-) -> Result<Option<(CertifiedEntry, Comparison)>, Unavailable> {
+) -> Result<Option<CertifiedEntry>, Unavailable> {
     if !ledger.has_legacy_entries() || transaction.is_return() {
         return Ok(None);
     }
@@ -60,15 +51,14 @@ pub(crate) async fn find_paid_message(
             // Release 0.1.0 accepted references that today's checks refuse.
             && payment.is_none_or(|payment| payment.has_values(instruction))
         {
-            let comparison = compare_transaction(ledger, &certified, transaction).await?;
-            match comparison {
-                Comparison::Equal => {}
-                Comparison::KeyLost if payment.is_some() => {
-                    close_unreadable_keys(ledger, &certified, transaction).await?;
+            match compare_transaction(ledger, certified, transaction).await? {
+                TransferResult::Certified(entry) => return Ok(Some(entry)),
+                TransferResult::Unverified(entry) if payment.is_some() => {
+                    close_unreadable_keys(ledger, &entry, transaction).await?;
+                    return Ok(Some(entry));
                 }
-                _ => continue,
+                _ => {}
             }
-            return Ok(Some((certified, comparison)));
         }
     }
     Ok(None)
@@ -99,13 +89,14 @@ pub(crate) async fn close_unreadable_keys(
 }
 
 /// Returns whether `entry` may be an old message, whose references are only in the undecryptable `content`.
-pub(crate) fn is_unreadable_message(entry: &Entry, content: &TransferContent) -> bool {
-    entry.instruction.kind.is_legacy()
-        && entry.instruction.payload_length >= MIN_MESSAGE_BYTES
+pub(crate) fn is_unreadable_message(entry: &CertifiedEntry, content: &TransferContent) -> bool {
+    let instruction = entry.get_entry().instruction;
+    instruction.kind.is_legacy()
+        && instruction.payload_length >= MIN_MESSAGE_BYTES
         && content.payload == PayloadResult::MissingKey
 }
 
-pub(super) async fn fetch_content(
+pub(crate) async fn fetch_content(
     ledger: &impl Ledger,
     entry: &CertifiedEntry,
 ) -> Result<Content, Unavailable> {
@@ -128,13 +119,9 @@ pub(super) async fn fetch_content(
 
 /// Returns whether `transaction` has the content of `stored`, which is in the payload of `entry`, and
 /// each reference but `MsgId` that both state.
-pub(super) fn is_copy(entry: &Entry, stored: &Transaction, transaction: &Transaction) -> bool {
-    let list_hashes = |item: &Transaction| {
-        let ReferenceHashes { end_to_end_id, transaction_id, uetr, .. } =
-            item.compute_reference_hashes(entry.debtor, entry.instruction.id);
-        [end_to_end_id, transaction_id, uetr]
-    };
-    let mut hash_pairs = list_hashes(stored).into_iter().zip(list_hashes(transaction));
+pub(crate) fn is_copy(entry: &Entry, stored: &Transaction, transaction: &Transaction) -> bool {
+    let hash =
+        |item: &Transaction| item.compute_reference_hashes(entry.debtor, entry.instruction.id);
     stored.compute_content_digest() == transaction.compute_content_digest()
-        && hash_pairs.all(|(first, second)| first == second || first == 0 || second == 0)
+        && hash(stored).agrees_with(hash(transaction))
 }

@@ -29,9 +29,7 @@ use tokio::{sync::Mutex, time::Instant};
 use super::{
     MIN_MESSAGE_BYTES, elements::has_only_registered_messages, has_entry, wait_for_cut_over,
 };
-use crate::{
-    Ledger, Settler, Submission, Unavailable, extract_references, registration::fetch_own_elements,
-};
+use crate::{Ledger, Settler, Submission, Unavailable, booking::extract_references};
 
 /// A pass keeps its progress after each part, so a part must take much less than a timeout.
 const MAX_PART_ENTRIES: usize = 1024;
@@ -104,7 +102,7 @@ impl Settler {
         };
         if may_have_unregistered_messages(&submission) {
             run_pass(Pass::Keys).await?;
-            let elements = fetch_own_elements(&self.begin_submission()).await?;
+            let elements = self.begin_submission().fetch_elements().await?;
             for (index, (_, element)) in elements.iter().enumerate() {
                 if element == Some(IdElement::EndToEndId) {
                     run_pass(Pass::EndToEndIds(index)).await?;

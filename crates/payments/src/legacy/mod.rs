@@ -1,4 +1,4 @@
-//! Everything that reads the entries of releases 0.1.0 to 0.6.0. A new network runs none of it.
+//! Everything that reads the entries of releases 0.1.0 to 0.6.0. A new network runs only `comparison`.
 //!
 //! Those entries have no kind, fingerprint or reference hashes. Their credit transfers have today's
 //! ids, and their records occupy today's keys, with the exceptions that `migration` repairs.
@@ -16,21 +16,26 @@ mod elements;
 mod migration;
 mod returns;
 
-use pelham_types::TransferId;
+use pelham_types::{Entry, Role, TransferId};
 
 pub(crate) use self::{
     comparison::{
-        Comparison, close_unreadable_keys, compare_transaction, find_paid_message,
-        is_unreadable_message,
+        Content, close_unreadable_keys, compare_transaction, fetch_content, find_paid_message,
+        is_copy, is_unreadable_message,
     },
     elements::{LegacyElements, find_element},
     migration::{Migrations, wait_for_end_to_end_ids, wait_for_migration},
-    returns::{OldReturn, find_return},
+    returns::{Relation, find_return},
 };
 use crate::{Submission, Unavailable, submission::READ_WEIGHT};
 
 /// No credit transfer or return is shorter.
 const MIN_MESSAGE_BYTES: u32 = 200;
+
+/// Returns whether `entry` is a payment or a return of an earlier release.
+pub(crate) fn is_payment(entry: &Entry) -> bool {
+    entry.instruction.kind.is_legacy() && entry.get_role() == Role::Payment
+}
 
 /// Returns a height after which no legacy entry can follow. All later reads reflect it.
 async fn wait_for_cut_over(submission: &Submission) -> Result<u64, Unavailable> {

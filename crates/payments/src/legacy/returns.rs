@@ -5,25 +5,18 @@ use std::collections::BTreeSet;
 use futures_util::future::try_join_all;
 use pelham_client::CertifiedEntry;
 use pelham_iso20022::{Payment, Transaction, format_return_reference};
-use pelham_types::{AccountId, Outcome, Role, TransferId, derive_transfer_id};
+use pelham_types::{AccountId, Outcome, TransferId, derive_transfer_id};
 
 use super::comparison::{Content, fetch_content, is_copy};
 use crate::{Ledger, Unavailable, links::follow_links};
 
-/// An old return that stops a new one.
-pub(crate) enum OldReturn {
-    /// The new one is its copy.
-    Same(CertifiedEntry),
-    /// It has the same `RtrId` or, if either has none, the same `MsgId`. Or no readable `RtrId` tells
-    /// the two apart. Only a close keeps that answer after a key loss.
-    Conflicting(CertifiedEntry),
-}
-
-/// How an old return relates to a transaction, the most conclusive first.
+/// How an old return relates to a transaction, the most conclusive first. Each stops the new one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Relation {
+pub(crate) enum Relation {
     Copy,
+    /// It has the same `RtrId` or, if either has none, the same `MsgId`.
     SameName,
+    /// No readable `RtrId` tells the two apart.
     Ambiguous,
     /// It has settled with other values, which a copy may have corrected, and its key is lost.
     Unreadable,
@@ -34,7 +27,7 @@ pub(crate) async fn find_return(
     ledger: &impl Ledger,
     transaction: &Transaction,
     payment: Option<&Payment>,
-) -> Result<Option<OldReturn>, Unavailable> {
+) -> Result<Option<(Relation, CertifiedEntry)>, Unavailable> {
     if !ledger.has_legacy_entries() {
         return Ok(None);
     }
@@ -45,12 +38,9 @@ pub(crate) async fn find_return(
         let relation = classify_return(ledger, &entry, transaction, payment).await?;
         related.extend(relation.map(|relation| (relation, entry)));
     }
-    let closest = (related.into_iter())
-        .min_by_key(|(relation, entry)| (*relation, entry.get_outcome() != Outcome::Settled));
-    Ok(closest.map(|(relation, entry)| match relation {
-        Relation::Copy => OldReturn::Same(entry),
-        _ => OldReturn::Conflicting(entry),
-    }))
+    Ok(related
+        .into_iter()
+        .min_by_key(|(relation, x)| (*relation, x.get_outcome() != Outcome::Settled)))
 }
 
 /// Returns the debtor and the id of each payment that any release may have selected for `transaction`.
@@ -80,9 +70,7 @@ async fn list_named_payments(
     }
     // Only a legacy payment can have a legacy return.
     let entries = entries.iter().flatten().map(CertifiedEntry::get_entry);
-    let payments =
-        entries.filter(|x| x.instruction.kind.is_legacy() && x.get_role() == Role::Payment);
-    Ok(payments.map(|entry| (entry.debtor, entry.instruction.id)).collect())
+    Ok(entries.filter(|x| super::is_payment(x)).map(|x| (x.debtor, x.instruction.id)).collect())
 }
 
 /// Returns the member's legacy returns of the payment `id` by `debtor`. They precede all new slots.

@@ -1,50 +1,38 @@
 //! Carries out a camt.050: the operator's funds or defunds at once, and a member's asks for that.
+//! With several operators, its answer is the proposal that they approve.
 
-use pelham_iso20022::{Funding, LiquidityTransfer, Reason, Rejection, pacs002::TransactionStatus};
-use pelham_types::{AccountId, Configuration, OPERATOR, derive_transfer_id};
+use bytes::Bytes;
+use pelham_client::{Transfer, TransferResult, get_unix_time_ms};
+use pelham_iso20022::{Funding, LiquidityTransfer, pacs002::TransactionStatus};
+use pelham_types::{OPERATOR, derive_transfer_id};
 
 use crate::{
-    Ledger,
-    links::find_conflicting_payment,
-    open_payments::{build_funding_request, submit_funding},
+    Ledger, Unavailable,
+    open_payments::{build_proposal, submit_funding},
     settlement::build_status,
 };
 
-/// A liquidity transfer that has passed the checks that need no network.
-pub(super) struct PreparedLiquidityTransfer {
-    message: Box<LiquidityTransfer>,
+/// Makes or requests the `funding` of `message` at most once.
+pub(super) async fn submit_liquidity_transfer(
+    ledger: &impl Ledger,
+    message: &LiquidityTransfer,
     funding: Funding,
-}
-
-impl PreparedLiquidityTransfer {
-    pub fn new(
-        configuration: &Configuration,
-        signer: AccountId,
-        message: Box<LiquidityTransfer>,
-        now_ms: u64,
-    ) -> Result<Self, Rejection> {
-        let funding = message.resolve_funding(configuration, signer, now_ms)?;
-        if signer == OPERATOR && configuration.operator_threshold > 1 {
-            let detail = "several operators must approve; use POST /v1/funding or `pelham fund`";
-            return Err(Rejection::new(Reason::Forbidden, detail));
-        }
-        Ok(Self { message, funding })
+) -> TransactionStatus {
+    let (reference, id) = (&message.reference, derive_transfer_id(&message.reference));
+    let report_result = |result| build_status(message.to_references(), id, &result);
+    if ledger.get_member() != OPERATOR || ledger.get_configuration().operator_threshold < 2 {
+        return report_result(submit_funding(ledger, reference, funding, Bytes::new()).await);
     }
-
-    pub async fn submit_once(&self, ledger: &impl Ledger) -> TransactionStatus {
-        let reference = &self.message.reference;
-        let id = derive_transfer_id(reference);
-        let result = match ledger.get_member() {
-            OPERATOR => submit_funding(ledger, reference, self.funding).await,
-            _ => {
-                let timeout_ms = ledger.get_terms().timeout_ms;
-                ledger.submit_transfer(build_funding_request(id, self.funding, timeout_ms)).await
-            }
-        };
-        build_status(
-            self.message.to_references(),
-            id,
-            &find_conflicting_payment(ledger, result).await,
-        )
+    let proposal = build_proposal(reference.clone(), funding.to_action(), get_unix_time_ms());
+    let transfer = Transfer::new(funding.member, funding.currency.code, funding.amount);
+    match ledger.find_entry(OPERATOR, id, 0).await {
+        Ok(Some(entry)) if transfer.matches_values(&entry.get_entry().instruction) => {
+            report_result(TransferResult::Certified(entry))
+        }
+        Ok(Some(entry)) => report_result(TransferResult::Conflict(entry)),
+        Ok(None) | Err(Unavailable) => TransactionStatus {
+            proposal: Some(proposal.into()),
+            ..report_result(TransferResult::Unknown)
+        },
     }
 }

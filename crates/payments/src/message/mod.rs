@@ -12,15 +12,13 @@ mod selection;
 mod status_query;
 mod transaction;
 
-use std::{
-    collections::{HashMap, HashSet},
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream};
+use pelham_client::get_unix_time_ms;
 use pelham_iso20022::{
-    IdElement, Reason, Rejection, Request, Routing,
+    Funding, IdElement, LiquidityTransfer, Reason, Rejection, Request, Routing,
     pacs002::{Original, Status, StatusReport, TransactionStatus},
     scan_identity,
 };
@@ -28,7 +26,7 @@ use pelham_types::{AccountId, Configuration, Link, LinkLeg, TransferId};
 
 use self::{
     answer::PreparedAnswer,
-    liquidity::PreparedLiquidityTransfer,
+    liquidity::submit_liquidity_transfer,
     notice::PreparedNotice,
     prepare::{prepare_transactions, reject_repeat},
     status_query::PreparedQuery,
@@ -42,9 +40,6 @@ use crate::{
 /// Reads are admitted in FIFO order, so without this limit no return of a large message would finish
 /// before nearly all of its reads.
 const MAX_CONCURRENT_RETURNS: usize = 1024;
-
-/// `join_all` polls all of this many futures at each wake-up.
-const MAX_JOINED_TRANSACTIONS: usize = 8;
 
 /// A checked message, with the payment or the rejection of each transaction.
 #[derive(Default)]
@@ -60,7 +55,7 @@ pub struct PreparedMessage {
     notice: Option<Box<PreparedNotice>>,
     queries: Vec<PreparedQuery>,
     answers: Vec<PreparedAnswer>,
-    liquidity_transfer: Option<PreparedLiquidityTransfer>,
+    liquidity_transfer: Option<(Funding, Box<LiquidityTransfer>)>,
 }
 
 impl PreparedMessage {
@@ -115,12 +110,10 @@ impl PreparedMessage {
             Request::Liquidity(message) => Self {
                 id: message.message_id.clone(),
                 name: Some(message.name.clone()),
-                liquidity_transfer: Some(PreparedLiquidityTransfer::new(
-                    configuration,
-                    signer,
+                liquidity_transfer: Some((
+                    message.resolve_funding(configuration, signer, now_ms)?,
                     message,
-                    now_ms,
-                )?),
+                )),
                 ..Self::default()
             },
         })
@@ -160,6 +153,11 @@ impl PreparedMessage {
     /// Returns the control totals of the transactions that passed the checks.
     pub fn compute_totals(&self) -> PaymentTotals {
         self.iter_valid_transactions().filter_map(|item| item.payment).collect()
+    }
+
+    /// Returns whether this is a credit transfer or a return with one transaction, for admission control.
+    pub fn is_single_payment(&self) -> bool {
+        self.transactions.len() == 1
     }
 
     /// Returns the number of answers in a creditor's pacs.002, for admission control.
@@ -203,9 +201,7 @@ impl PreparedMessage {
 
     /// Returns the report before anything is sent, in which each valid transaction is pending.
     pub fn build_local_report(&self) -> StatusReport {
-        self.build_report(
-            self.transactions.iter().map(|item| item.get_local_status(None)).collect(),
-        )
+        self.build_report(self.transactions.iter().map(|item| item.get_local_status()).collect())
     }
 
     /// Pays each valid transaction, or delivers the notice, at most once, and waits for the outcomes.
@@ -222,12 +218,30 @@ impl PreparedMessage {
     }
 
     async fn execute_request(&self, ledger: &impl Ledger) -> StatusReport {
+        // A single payment, the most frequent request, needs none of the state of several.
+        let ([item], None, None) = (&self.transactions[..], &self.rejection, &self.link_legs)
+        else {
+            return Box::pin(self.execute_general_request(ledger)).await;
+        };
+        let element = match self.get_credit_transfer_type() {
+            Some(name) => ledger.fetch_element(ledger.get_member(), name).await,
+            None => Ok(None),
+        };
+        let status = match element {
+            Ok(element) => item.settle_once(ledger, element, None).await,
+            Err(Unavailable) => item.build_status(None, Status::Pending),
+        };
+        self.build_report(vec![status])
+    }
+
+    async fn execute_general_request(&self, ledger: &impl Ledger) -> StatusReport {
         if let Some(notice) = &self.notice {
             let statuses = Box::pin(notice.deliver_once(ledger)).await;
             return StatusReport { statuses, ..self.build_local_report() };
         }
-        if let Some(transfer) = &self.liquidity_transfer {
-            return self.build_report(vec![Box::pin(transfer.submit_once(ledger)).await]);
+        if let Some((funding, message)) = &self.liquidity_transfer {
+            let status = Box::pin(submit_liquidity_transfer(ledger, message, *funding)).await;
+            return self.build_report(vec![status]);
         }
         if !self.answers.is_empty() {
             let pending = self.answers.iter().map(|answer| answer.submit_answer(ledger));
@@ -272,22 +286,15 @@ impl PreparedMessage {
                 }
             }
         }));
-        // Unlike a buffer, this allocates no task for a few transactions.
-        let mut statuses = match pending.len() <= MAX_JOINED_TRANSACTIONS {
-            true => join_all(pending).await,
-            false => stream::iter(pending).buffered(max_concurrent_count).collect().await,
-        };
+        let mut statuses: Vec<_> =
+            stream::iter(pending).buffered(max_concurrent_count).collect().await;
         // The settled payment under a repeated id may be the repeat itself, from an earlier message.
         for (index, first_index) in repeats {
-            statuses[index].original = match statuses[first_index].status {
-                Status::Settled { location, .. } => {
-                    Some(Original { location, reason: None, is_open: false })
-                }
-                Status::Open { location, .. } => {
-                    Some(Original { location, reason: None, is_open: true })
-                }
-                _ => statuses[first_index].original,
-            };
+            let TransactionStatus { status, original, .. } = &statuses[first_index];
+            let is_open = matches!(status, Status::Open { .. });
+            let own =
+                status.get_location().map(|location| Original { location, reason: None, is_open });
+            statuses[index].original = own.or(*original);
         }
         self.build_report(statuses)
     }
@@ -350,6 +357,7 @@ pub fn render_report(report: &StatusReport) -> Vec<u8> {
     report.to_xml(&uuid::Uuid::now_v7().simple().to_string(), get_unix_time_ms())
 }
 
-fn get_unix_time_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+/// Returns the members of `configuration`, and its indirect participants at the local time.
+pub fn get_routing(configuration: &Configuration) -> Routing<'_> {
+    Routing::new(configuration, get_unix_time_ms())
 }

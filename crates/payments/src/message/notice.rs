@@ -11,11 +11,7 @@ use pelham_iso20022::{
 use pelham_types::{AccountId, AccountStatus, Outcome};
 
 use super::selection::{Search, Selection};
-use crate::{
-    Ledger, Unavailable,
-    open_payments::cancel_payment,
-    settlement::{build_status, get_status},
-};
+use crate::{Ledger, Unavailable, open_payments::cancel_payment, settlement::build_status};
 
 /// A notice that has passed the checks that need no network.
 pub(super) struct PreparedNotice {
@@ -78,15 +74,11 @@ impl PreparedNotice {
     }
 
     fn report_result(&self, result: TransferResult) -> Result<TransactionStatus, Rejection> {
-        let is_content_unverified =
-            matches!(&result, TransferResult::Certified(entry) if entry.is_content_unverified());
-        match get_status(&result) {
+        // With the payment's references or an outcome, the status could be read as that of the payment.
+        let status = build_status(References::default(), self.transfer.id, &result);
+        match status.status {
             Status::Rejected(rejection) => Err(rejection),
-            // With the payment's references, the status could be read as that of the payment.
-            status => Ok(TransactionStatus {
-                is_content_unverified,
-                ..TransactionStatus::new(References::default(), Some(self.transfer.id), status)
-            }),
+            _ => Ok(TransactionStatus { original: None, ..status }),
         }
     }
 

@@ -69,8 +69,9 @@ fn build_payloads<'a, 'input>(
     let build_payload = |index| {
         let parts = extract_transaction(message, index);
         let length: usize = parts.iter().map(|part| part.len()).sum();
-        if let Err(rejection) = check_payload_length(length) {
-            return Ok(Err(rejection));
+        if length > MAX_PAYLOAD_BYTES {
+            let detail = format!("the payload has {length} bytes; the limit is 65536; shorten it");
+            return Ok(Err(Rejection::new(Reason::Malformed, detail)));
         }
         total_bytes += length;
         if total_bytes > limit {
@@ -82,14 +83,6 @@ fn build_payloads<'a, 'input>(
         Ok(Ok(if message.transactions.len() == 1 { bytes.clone() } else { parts.concat().into() }))
     };
     (0..message.transactions.len()).map(build_payload).collect()
-}
-
-fn check_payload_length(length: usize) -> Result<(), Rejection> {
-    if length > MAX_PAYLOAD_BYTES {
-        let detail = format!("the payload has {length} bytes; the limit is 65536; shorten it");
-        return Err(Rejection::new(Reason::Malformed, detail));
-    }
-    Ok(())
 }
 
 /// The ledger would take a repeated transaction for a retry, and both would be ACSC.

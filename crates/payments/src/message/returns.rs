@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Ledger, Unavailable,
-    legacy::{self, OldReturn},
+    legacy::{self, Relation},
 };
 
 /// The most slots of one payment.
@@ -32,13 +32,12 @@ impl PreparedTransaction {
     ) -> Result<TransactionStatus, Unavailable> {
         let close_reason =
             match legacy::find_return(ledger, &self.transaction, self.payment.as_ref()).await? {
-                Some(OldReturn::Same(entry)) => {
+                Some((Relation::Copy, entry)) => {
                     let id = entry.get_entry().instruction.id;
                     return self.report_result(ledger, id, TransferResult::Conflict(entry)).await;
                 }
-                Some(OldReturn::Conflicting(entry))
-                    if self.validity.is_ok() || self.is_resolution =>
-                {
+                // Only a close keeps this answer after a key loss.
+                Some((_, entry)) if self.validity.is_ok() || self.is_resolution => {
                     Some(CloseReason::Duplicate { related_id: entry.get_entry().instruction.id })
                 }
                 _ => self.is_resolution.then_some(CloseReason::Resolved),

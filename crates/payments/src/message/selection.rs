@@ -9,10 +9,13 @@ use pelham_iso20022::{
     CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, camt053::Booking,
     format_ledger_reference,
 };
-use pelham_types::{AccountId, Role, TransferId};
+use pelham_types::{AccountId, Role};
 
 use crate::{
-    Ledger, Unavailable, booking::build_booking, legacy, links::follow_links,
+    Ledger, Unavailable,
+    booking::{build_booking, extract_references},
+    legacy,
+    links::{find_keyed_entry, follow_links},
     open_payments::find_latest_entry,
 };
 
@@ -64,14 +67,40 @@ impl Search<'_> {
         Ok(self.check_payment(ledger, &entry).await?.map(|booking| (booking, entry)))
     }
 
-    /// Returns the payment's first entry, and compares only what that has without its payload.
+    /// Returns the first entry of the payment that an answer names, and compares only what that has without
+    /// its payload.
     pub async fn select_first_entry(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
+        if let Err(rejection) = self.check_identity(ledger).await? {
+            return Ok(Err(rejection));
+        }
         let first = match self.select_known_entry(ledger).await? {
             Ok(entry) => entry.get_first_entry().clone(),
             Err(rejection) => return Ok(Err(rejection)),
         };
         let result = self.check_parties(ledger, &first);
         Ok(result.and_then(|()| self.check_booking(ledger, &first, None)).map(|_| first))
+    }
+
+    /// Checks that the location or the debtor's registered element selects an incoming payment. Only that
+    /// element of a payload is compared with its entry, so any other could be that of an earlier payment.
+    pub async fn check_identity(&self, ledger: &impl Ledger) -> Selection<()> {
+        if self.original.location.is_some() || self.debtor == ledger.get_member() {
+            return Ok(Ok(()));
+        }
+        let type_name = self.original.get_type_name();
+        Ok(match list_elements(ledger, self.debtor, type_name.as_deref()).await?[..] {
+            [element] if self.original.references.derive_id(element).is_none() => {
+                Err(self.reject_missing(&[element]))
+            }
+            [] | [_] => Ok(()),
+            _ => {
+                let detail = format!(
+                    "member {} identifies pacs.008 and pacs.009 differently; state OrgnlMsgNmId",
+                    self.debtor
+                );
+                Err(Rejection::new(Reason::MissingElement, detail))
+            }
+        })
     }
 
     /// Like [`Self::select_entry`], for a payment that the bank has seen.
@@ -93,7 +122,7 @@ impl Search<'_> {
         let selector = (registered.iter().chain(&[IdElement::Uetr, IdElement::TransactionId]))
             .find_map(|&element| Some((element, self.original.references.derive_id(element)?)));
         let mut entry = match selector {
-            Some((_, id)) => self.find_by_id(ledger, id).await?,
+            Some((_, id)) => find_keyed_entry(ledger, self.debtor, id).await?,
             None => None,
         };
         if let Some(location) = self.original.location {
@@ -119,18 +148,6 @@ impl Search<'_> {
             Some(Role::Close) if !is_identity => Err(self.reject_missing(&registered)),
             _ => entry.ok_or_else(|| self.reject_absent()),
         })
-    }
-
-    async fn find_by_id(
-        &self,
-        ledger: &impl Ledger,
-        id: TransferId,
-    ) -> Result<Option<CertifiedEntry>, Unavailable> {
-        let entry = ledger.find_entry(self.debtor, id, 0).await?;
-        match entry.as_ref().and_then(|x| x.get_entry().instruction.kind.get_keyed_payment_id()) {
-            Some(payment_id) => ledger.find_entry(self.debtor, payment_id, 0).await,
-            None => Ok(entry),
-        }
     }
 
     /// Checks that `certified` is a payment of the signing member, and has every stated value.
@@ -160,8 +177,9 @@ impl Search<'_> {
         content: Option<&TransferContent>,
     ) -> Result<Booking, Rejection> {
         let (entry, configuration) = (certified.get_entry(), ledger.get_configuration());
-        let booking = build_booking(&configuration, certified, content);
-        if !content.is_some_and(|content| legacy::is_unreadable_message(entry, content)) {
+        let references = content.map(|content| extract_references(certified, content));
+        let booking = build_booking(&configuration, certified, references.unwrap_or_default());
+        if !content.is_some_and(|content| legacy::is_unreadable_message(certified, content)) {
             self.original.check_references(&booking)?;
         }
         if let Some(member) = self.counterparty.filter(|member| !entry.has_party(*member)) {

@@ -10,8 +10,12 @@ use pelham_types::{AccountId, Outcome, Role};
 
 use super::selection::{Search, Selection};
 use crate::{
-    Ledger, Unavailable, booking::build_booking, legacy, links::follow_links,
-    open_payments::find_latest_entry, settlement::build_status,
+    Ledger, Unavailable,
+    booking::{build_booking, extract_references},
+    legacy,
+    links::follow_links,
+    open_payments::find_latest_entry,
+    settlement::build_status,
 };
 
 /// A query, and the members between which its payment is searched.
@@ -56,6 +60,7 @@ impl PreparedQuery {
         let search = Search { original, debtor: self.debtor, counterparty: self.counterparty };
         let selection = match is_about_return {
             true => self.select_return(ledger).await?,
+            false if let Err(rejection) = search.check_identity(ledger).await? => Err(rejection),
             false => search.select_entry(ledger).await?,
         };
         let entry = match selection {
@@ -64,31 +69,24 @@ impl PreparedQuery {
         };
         let id = entry.get_entry().instruction.id;
         let mut booking = self.check_entry(ledger, &search, &entry).await?;
-        let result = match entry.get_outcome() {
-            Outcome::Duplicate => {
-                let payment = follow_links(ledger, entry).await?;
-                // The migration closes today's id of an old message as a duplicate of that message.
-                let is_old = payment.get_entry().instruction.kind.is_legacy()
-                    && payment.get_entry().get_role() == Role::Payment;
-                if is_old
-                    && legacy::is_unreadable_message(
-                        payment.get_entry(),
-                        &ledger.read_content(&payment).await?,
-                    )
-                {
-                    let detail =
-                        "the key of a payment that may match is lost; send the message again";
-                    return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
-                }
-                if is_old && let Ok(migrated) = self.check_entry(ledger, &search, &payment).await? {
-                    booking = Ok(migrated);
-                    TransferResult::Certified(payment)
-                } else {
-                    TransferResult::Conflict(payment)
-                }
-            }
+        let mut result = match entry.get_outcome() {
+            Outcome::Duplicate => TransferResult::Conflict(follow_links(ledger, entry).await?),
             _ => TransferResult::Certified(entry).separate_open(),
         };
+        // The migration closes today's id of an old message as a duplicate of that message.
+        if let TransferResult::Conflict(payment) = &result
+            && legacy::is_payment(payment.get_entry())
+        {
+            let migrated = self.check_entry(ledger, &search, payment).await?;
+            // The key is tested last, because it may be lost during the comparison.
+            if legacy::is_unreadable_message(payment, &ledger.read_content(payment).await?) {
+                let detail = "the key of a payment that may match is lost; send the message again";
+                return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
+            }
+            if migrated.is_ok() {
+                (booking, result) = (migrated, TransferResult::Certified(payment.clone()));
+            }
+        }
         Ok(booking.map(|booking| TransactionStatus {
             inquiry: Some(self.build_inquiry(booking.references, None)),
             ..build_status(original.references.clone(), id, &result)
@@ -103,7 +101,9 @@ impl PreparedQuery {
         entry: &CertifiedEntry,
     ) -> Selection<Booking> {
         match entry.get_entry().get_role() {
-            Role::Close => Ok(Ok(build_booking(&ledger.get_configuration(), entry, None))),
+            Role::Close => {
+                Ok(Ok(build_booking(&ledger.get_configuration(), entry, BankReferences::default())))
+            }
             _ if self.query.is_about_return() => self.check_return(ledger, entry).await,
             _ => search.check_payment(ledger, entry).await,
         }
@@ -147,9 +147,7 @@ impl PreparedQuery {
         {
             return Ok(Err(reject_unknown_return()));
         }
-        let (configuration, content) =
-            (ledger.get_configuration(), ledger.read_content(certified.get_first_entry()).await?);
-        let booking = build_booking(&configuration, certified, Some(&content));
+        let booking = read_booking(ledger, certified).await?;
         let payment = match booking.references.original_id.as_ref().and_then(|x| x.parse().ok()) {
             Some(id) => ledger.find_entry(self.debtor, id, 0).await?,
             None => None,
@@ -157,11 +155,18 @@ impl PreparedQuery {
         let Some(payment) = payment.filter(|x| x.get_entry().has_party(entry.debtor)) else {
             return Ok(Err(reject_unknown_return()));
         };
-        let payment =
-            build_booking(&configuration, &payment, Some(&ledger.read_content(&payment).await?));
-        let is_match = self.query.matches_return(&configuration, &booking, &payment);
+        let payment = read_booking(ledger, &payment).await?;
+        let is_match = self.query.matches_return(&ledger.get_configuration(), &booking, &payment);
         Ok(is_match.then_some(booking).ok_or_else(reject_unknown_return))
     }
+}
+
+async fn read_booking(
+    ledger: &impl Ledger,
+    entry: &CertifiedEntry,
+) -> Result<Booking, Unavailable> {
+    let content = ledger.read_content(entry.get_first_entry()).await?;
+    Ok(build_booking(&ledger.get_configuration(), entry, extract_references(entry, &content)))
 }
 
 fn reject_unknown_return() -> Rejection {

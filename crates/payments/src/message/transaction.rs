@@ -9,14 +9,13 @@ use pelham_iso20022::{
     IdElement, Payment, Reason, Rejection, Transaction,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{CloseReason, Height, Instruction, Kind, Role, TransferId};
+use pelham_types::{CloseReason, Entry, Height, Instruction, Kind, Outcome, TransferId};
 
 use crate::{
     Ledger, Unavailable,
-    legacy::{self, Comparison},
-    links::follow_links,
-    open_payments::LinkTerms,
-    registration::reject_unregistered,
+    legacy::{self, Content},
+    links::{find_conflicting_payment, follow_links},
+    open_payments::{LinkTerms, finish_open_payment},
     resolution::resolve_result,
     settlement::{build_status, build_transfer, describe_original},
 };
@@ -58,9 +57,9 @@ impl PreparedTransaction {
     }
 
     /// Returns the status without asking the ledger: pending, or the checks' rejection.
-    pub fn get_local_status(&self, id: Option<TransferId>) -> TransactionStatus {
+    pub fn get_local_status(&self) -> TransactionStatus {
         let rejection = self.validity.as_ref().err().cloned();
-        self.build_status(id, rejection.map_or(Status::Pending, Status::Rejected))
+        self.build_status(None, rejection.map_or(Status::Pending, Status::Rejected))
     }
 
     /// Pays a valid transaction at most once. An invalid one is never sent, but gets the answer of its
@@ -89,36 +88,50 @@ impl PreparedTransaction {
         id: TransferId,
         link: Option<&LinkTerms>,
     ) -> Result<TransactionStatus, Unavailable> {
-        let keys = self.transaction.references.list_keys(id, ledger.has_unique_transaction_id());
-        let transfer = self.build_transfer(ledger, id).with_keys(keys);
-        let transfer = match &self.validity {
-            _ if self.is_resolution => transfer.into_close(CloseReason::Resolved),
-            Ok(_) => {
-                self.wait_for_start(ledger).await?;
-                match link {
-                    Some(link) => link.apply_to(ledger.get_member(), transfer),
-                    None => {
-                        let terms =
-                            ledger.get_terms().merge_request(self.transaction.scheme_request);
-                        terms.apply_to(transfer)
-                    }
-                }
-            }
-            Err(rejection) => {
+        if !self.is_resolution {
+            if let Err(rejection) = &self.validity {
                 return Box::pin(self.refuse(ledger, Some(id), rejection.clone())).await;
             }
-        };
-        let result = ledger.submit_transfer(transfer).await;
-        self.report_result(ledger, id, result).await
+            self.wait_for_start(ledger).await?;
+        }
+        let result = ledger.submit_transfer(self.build_credit_transfer(ledger, id, link)).await;
+        match &result {
+            // The usual result needs no further read, whose future is large.
+            TransferResult::Certified(entry)
+                if entry.is_own() && entry.get_outcome() == Outcome::Settled =>
+            {
+                Ok(build_status(self.transaction.references.clone(), id, &result))
+            }
+            _ => Box::pin(self.report_result(ledger, id, result)).await,
+        }
+    }
+
+    fn build_credit_transfer(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+        link: Option<&LinkTerms>,
+    ) -> Transfer {
+        let keys = self.transaction.references.list_keys(id, ledger.has_unique_transaction_id());
+        let transfer = self.build_transfer(ledger, id).with_keys(keys);
+        match link {
+            _ if self.is_resolution => transfer.into_close(CloseReason::Resolved),
+            Some(link) => link.apply_to(ledger.get_member(), transfer),
+            None => {
+                ledger.get_terms().merge_request(self.transaction.scheme_request).apply_to(transfer)
+            }
+        }
     }
 
     /// Returns the transfer under `id`, without keys. If the transaction describes no payment, the
     /// transfer has no amount and matches no entry.
     pub fn build_transfer(&self, ledger: &impl Ledger, id: TransferId) -> Transfer {
         let member = ledger.get_member();
-        let transfer = self.to_unchecked_transfer();
-        let transfer =
-            transfer.unwrap_or_else(|| Transfer::new(member, Instruction::NO_CURRENCY, 0));
+        let deadline_ms = self.validity.as_ref().ok().copied().flatten();
+        let transfer = match self.payment {
+            Some(payment) => build_transfer(payment, self.payload.clone(), deadline_ms),
+            None => Transfer::new(member, Instruction::NO_CURRENCY, 0),
+        };
         // A comparison ignores `original_id`, which the selection supplies before a return is sent.
         let kind = match self.transaction.is_return() {
             true => Kind::Return { original_id: TransferId::nil() },
@@ -127,12 +140,6 @@ impl PreparedTransaction {
         (transfer.with_id(id).with_kind(kind))
             .with_content_digest(self.transaction.compute_content_digest())
             .with_reference_hashes(self.transaction.compute_reference_hashes(member, id))
-    }
-
-    /// Returns the values, the payload and the deadline, under the id of the first reference.
-    pub fn to_unchecked_transfer(&self) -> Option<Transfer> {
-        let deadline_ms = self.validity.as_ref().ok().copied().flatten();
-        Some(build_transfer(self.payment?, self.payload.clone(), deadline_ms))
     }
 
     /// The ledger enforces no start, so a local clock that is ahead would pay early. While the two
@@ -165,7 +172,7 @@ impl PreparedTransaction {
             return Ok(refusal);
         }
         let paid = legacy::find_paid_message(ledger, &self.transaction, self.payment, id).await?;
-        if let Some((payment, _)) = paid {
+        if let Some(payment) = paid {
             return Ok(TransactionStatus { original: describe_original(&payment), ..refusal });
         }
         let references = &self.transaction.references;
@@ -213,29 +220,28 @@ impl PreparedTransaction {
         id: TransferId,
         result: TransferResult,
     ) -> Result<TransactionStatus, Unavailable> {
-        let (result, comparison) = match result {
+        let result = match result {
             TransferResult::Conflict(entry) => {
                 Box::pin(self.inspect_conflict(ledger, entry)).await?
             }
-            result @ TransferResult::Open(_) if self.is_resolution => {
-                (Box::pin(resolve_result(ledger, result)).await, Comparison::Equal)
+            TransferResult::Open(_) if self.is_resolution => {
+                Box::pin(resolve_result(ledger, result)).await
             }
-            result => (result, Comparison::Equal),
+            result => result,
         };
+        let result = find_conflicting_payment(ledger, result).await;
         let mut status = build_status(self.transaction.references.clone(), id, &result);
-        status.is_content_unverified |= comparison == Comparison::KeyLost;
         match (&status.status, &result) {
             // The entry of `id` says nothing about a payment that an earlier release made under another.
             (Status::Rejected(_), _) => {
                 let search =
                     legacy::find_paid_message(ledger, &self.transaction, self.payment, Some(id));
-                if let Some((payment, comparison)) = Box::pin(search).await? {
+                if let Some(payment) = Box::pin(search).await? {
                     status =
                         build_status(status.references, id, &TransferResult::Conflict(payment));
-                    status.is_content_unverified = comparison == Comparison::KeyLost;
                 }
             }
-            (_, TransferResult::Certified(entry)) if status.is_content_unverified => {
+            (_, TransferResult::Unverified(entry)) => {
                 Box::pin(legacy::close_unreadable_keys(ledger, entry, &self.transaction)).await?;
             }
             _ => {}
@@ -243,27 +249,27 @@ impl PreparedTransaction {
         Ok(status)
     }
 
-    /// A legacy entry has no fingerprint, so its payload decides whether it is this transaction.
+    /// The payload decides for a legacy entry, which has no fingerprint, and for one with another
+    /// creditor, because the same agents lead to another member once the directory has changed.
     async fn inspect_conflict(
         &self,
         ledger: &impl Ledger,
         certified: CertifiedEntry,
-    ) -> Result<(TransferResult, Comparison), Unavailable> {
-        let entry = certified.get_entry();
-        let may_match = entry.instruction.kind.is_legacy()
-            && entry.get_role() == Role::Payment
-            && self.payment.is_some_and(|payment| payment.has_values(&entry.instruction));
-        let comparison = match may_match {
-            true => legacy::compare_transaction(ledger, &certified, &self.transaction).await?,
-            false => Comparison::Different,
-        };
-        let result = match comparison {
-            Comparison::Different => {
-                TransferResult::Conflict(follow_links(ledger, certified).await?)
-            }
-            Comparison::Equal | Comparison::KeyLost => TransferResult::Certified(certified),
-        };
-        Ok((result, comparison))
+    ) -> Result<TransferResult, Unavailable> {
+        let entry @ Entry { instruction, .. } = certified.get_entry();
+        if legacy::is_payment(entry) && self.payment.is_some_and(|x| x.has_values(instruction)) {
+            return legacy::compare_transaction(ledger, certified, &self.transaction).await;
+        }
+        if !instruction.reference_hashes.is_empty()
+            && self.payment.is_none_or(|payment| payment.creditor != instruction.creditor)
+            && let Content::Transaction(stored) = legacy::fetch_content(ledger, &certified).await?
+            && stored.states_same_values(&self.transaction)
+            && legacy::is_copy(entry, &stored, &self.transaction)
+        {
+            let result = TransferResult::Certified(certified).separate_open();
+            return Ok(finish_open_payment(ledger, result).await);
+        }
+        Ok(TransferResult::Conflict(certified))
     }
 
     pub fn build_status(&self, id: Option<TransferId>, status: Status) -> TransactionStatus {
@@ -272,13 +278,16 @@ impl PreparedTransaction {
 
     fn reject_missing_element(&self, element: Option<IdElement>) -> Rejection {
         let type_name = self.transaction.get_type_name();
-        let Some(name) = element.map(IdElement::get_name) else {
-            return reject_unregistered(type_name);
+        let detail = match element.map(IdElement::get_name) {
+            Some(name) => format!(
+                "{name} is missing, and identifies this member's {type_name}; a copy that has it may \
+                 have settled, so send that copy again"
+            ),
+            None => format!(
+                "no id element is registered for {type_name}; run `pelham register UETR` (or TxId), \
+                 and send this again"
+            ),
         };
-        let detail = format!(
-            "{name} is missing, and identifies this member's {type_name}; a copy that has it may \
-             have settled, so send that copy again"
-        );
         Rejection::new(Reason::MissingElement, detail)
     }
 }

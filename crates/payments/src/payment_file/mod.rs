@@ -24,6 +24,7 @@ use std::{
 };
 
 use pelham_client::Transfer;
+use pelham_iso20022::Routing;
 pub use pelham_types::input::DecimalMark;
 use pelham_types::{AccountId, Configuration, TransferId};
 
@@ -38,6 +39,7 @@ use self::{
 };
 use crate::{
     PaymentTotals, find_duplicates,
+    message::get_routing,
     settlement::shorten_message,
     spool::{Spool, SpoolWriter},
 };
@@ -48,14 +50,16 @@ const MAX_LISTED_PROBLEMS: usize = 20;
 /// What the rows are checked against.
 #[derive(Clone, Copy)]
 pub struct CheckOptions<'a> {
-    /// The network's configuration.
-    pub configuration: &'a Configuration,
+    /// The network's configuration and directory.
+    pub routing: Routing<'a>,
     /// The member who pays.
     pub signer: AccountId,
     /// Without it, an amount that depends on the decimal mark is an error.
     pub decimal_mark: Option<DecimalMark>,
     /// Accepts ids that a spreadsheet may have rewritten, such as `42`.
     pub has_intact_ids: bool,
+    /// Refuses a first or last row that is the sum of the others.
+    pub may_have_totals: bool,
     /// The usage of each column that is not standard.
     pub declared_columns: &'a DeclaredColumns,
 }
@@ -112,8 +116,15 @@ pub struct Problems {
 impl<'a> CheckOptions<'a> {
     /// Returns the default options for a file of `signer`.
     pub fn new(configuration: &'a Configuration, signer: AccountId) -> Self {
-        let declared_columns = DeclaredColumns::EMPTY;
-        Self { configuration, signer, decimal_mark: None, has_intact_ids: false, declared_columns }
+        let (routing, declared_columns) = (get_routing(configuration), DeclaredColumns::EMPTY);
+        Self {
+            routing,
+            signer,
+            decimal_mark: None,
+            has_intact_ids: false,
+            may_have_totals: true,
+            declared_columns,
+        }
     }
 }
 
@@ -122,7 +133,7 @@ impl PaymentFile {
     pub fn check(input: impl Read + 'static, options: &CheckOptions) -> Result<Self, FileError> {
         let mut problems = Problems::default();
         let mut table = Table::open(input, options.declared_columns, |record, header| {
-            for line in structure::find_preamble_payments(record, header, options.configuration) {
+            for line in structure::iter_payment_lines(record, header, options.routing) {
                 let message = "the row looks like a payment, but is not below the header; move it \
                                there or delete it";
                 problems.add_problem(line, message.into());
@@ -152,19 +163,12 @@ impl PaymentFile {
         self.rows.iter_records().map(|row| Ok(row?.to_transfer()))
     }
 
-    /// Returns the names of the columns that have no effect on the payments.
-    pub fn list_ignored_columns(&self) -> Vec<String> {
-        self.list_labels(ColumnUsage::Ignored)
-    }
-
-    /// Returns the names of the declared columns that the creditors receive.
-    pub fn list_payload_columns(&self) -> Vec<String> {
-        self.list_labels(ColumnUsage::Payload)
-    }
-
-    fn list_labels(&self, usage: ColumnUsage) -> Vec<String> {
-        let columns = self.columns.iter().filter(|column| column.usage == usage);
-        columns.map(|column| column.label.clone()).collect()
+    /// Returns the names of the ignored columns, and of the declared ones that the creditors receive.
+    pub fn list_declared_columns(&self) -> [Vec<String>; 2] {
+        [ColumnUsage::Ignored, ColumnUsage::Payload].map(|usage| {
+            let columns = self.columns.iter().filter(|column| column.usage == usage);
+            columns.map(|column| column.label.clone()).collect()
+        })
     }
 
     /// Returns the control totals.
@@ -201,7 +205,7 @@ fn check_rows(
     if options.decimal_mark.is_none() {
         marks.report_conflicts(table.header.delimiter, problems);
     }
-    totals.check_first_row(problems);
+    totals.check_outer_rows(options.may_have_totals, problems);
     Ok(writer.finish_writing()?)
 }
 

@@ -4,11 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_client::Transfer;
-use pelham_iso20022::Payment;
-use pelham_types::{
-    MAX_PAYLOAD_BYTES,
-    input::{Notation, parse_deadline, parse_member, parse_transfer_id},
-};
+use pelham_iso20022::{Parties, Payment};
+use pelham_types::input::{Notation, parse_deadline, parse_transfer_id};
 
 use super::{
     CheckOptions,
@@ -25,13 +22,15 @@ pub(super) struct CheckedRow {
     /// The `id` column.
     pub(super) reference: String,
     pub(super) payment: Payment,
+    has_indirect_creditor: bool,
     pub(super) payload: Vec<u8>,
     pub(super) deadline_ms: Option<u64>,
 }
 
 impl CheckedRow {
     pub(super) fn to_transfer(&self) -> Transfer {
-        build_transfer(self.payment, self.payload.clone().into(), self.deadline_ms)
+        let transfer = build_transfer(self.payment, self.payload.clone().into(), self.deadline_ms);
+        Transfer { has_indirect_creditor: self.has_indirect_creditor, ..transfer }
             .with_reference(&self.reference)
             .with_keys(derive_key(&self.reference, &self.payment))
     }
@@ -39,53 +38,47 @@ impl CheckedRow {
 
 /// Returns the row on `line` with its payment, or its first problem and the fix.
 pub(super) fn check_row(line: u64, row: Row, options: &CheckOptions) -> Result<CheckedRow, String> {
-    let (payment, payload) = (parse_payment(row, options)?, build_payload(row)?);
-    if payload.len() > MAX_PAYLOAD_BYTES {
-        return Err(format!("payload has {} bytes; the limit is 65536", payload.len()));
-    }
+    let (payment, parties) = parse_payment(row, options)?;
+    parties.check_limit(payment.currency, payment.amount)?;
+    let payload = parties.encode_payload(row.get_value("payload")?.into(), list_fields(row)?)?;
     let deadline = Some(row.get_value("deadline")?).filter(|text| !text.is_empty());
     Ok(CheckedRow {
         line,
         reference: row.get_value("id")?.into(),
         payment,
-        payload: payload.into(),
+        has_indirect_creditor: parties.has_indirect_creditor(),
+        payload,
         deadline_ms: deadline.map(parse_deadline).transpose().map_err(|error| error.to_string())?,
     })
 }
 
-/// Returns the `payload` column. If the file has declared payload columns, returns a JSON object of
-/// those and `payload`, sorted by name. A retry must have the same bytes, so this is a stored format.
-fn build_payload(row: Row) -> Result<String, String> {
+/// Returns the declared payload columns and, if there are any, the `payload` column.
+fn list_fields(row: Row<'_>) -> Result<BTreeMap<&str, String>, String> {
     let columns = &row.header.columns;
-    if !columns.iter().any(|column| column.usage == ColumnUsage::Payload) {
-        return row.get_value("payload").map(String::from);
-    }
-    let values = (columns.iter())
-        .filter(|column| column.usage == ColumnUsage::Payload || column.name == "payload")
-        .map(|column| Ok((&column.name, convert_to_nfc(row.get_value(&column.name)?))))
-        .collect::<Result<BTreeMap<_, _>, String>>()?;
-    serde_json::to_string(&values).map_err(|error| error.to_string())
+    let has_declared = columns.iter().any(|column| column.usage == ColumnUsage::Payload);
+    (columns.iter())
+        .filter(|x| x.usage == ColumnUsage::Payload || (has_declared && x.name == "payload"))
+        .map(|column| Ok((&*column.name, convert_to_nfc(row.get_value(&column.name)?))))
+        .collect()
 }
 
-pub(super) fn parse_payment(row: Row, options: &CheckOptions) -> Result<Payment, String> {
-    let &CheckOptions { configuration, signer, decimal_mark, .. } = options;
+pub(super) fn parse_payment<'a>(
+    row: Row,
+    options: &CheckOptions<'a>,
+) -> Result<(Payment, Parties<'a>), String> {
+    let &CheckOptions { routing, signer, decimal_mark, .. } = options;
     let get_required_value = |name| match row.get_value(name)? {
         "" => Err(format!(
             "{name} is empty; fill it in, or delete the row if it is a total or a note"
         )),
         value => Ok(value),
     };
-    let find_member = |column, text| {
-        parse_member(configuration, text).map_err(|error| format!("{column} {error}"))
-    };
     let id = parse_transfer_id(get_required_value("id")?).map_err(|error| error.to_string())?;
-    let debtor = row.get_value("debtor")?;
-    if !debtor.is_empty() && find_member("debtor", debtor)? != signer {
-        return Err(format!("debtor {debtor:?} is not the signing member {signer}"));
-    }
-    let creditor = find_member("creditor", get_required_value("creditor")?)?;
+    let debtor = Some(row.get_value("debtor")?).filter(|text| !text.is_empty());
+    let parties = Parties::parse(routing, signer, debtor, get_required_value("creditor")?)?;
     let (currency, amount) = (get_required_value("currency")?, get_required_value("amount")?);
     let notation = Notation::Localized(decimal_mark);
-    Payment::parse(configuration, id, signer, creditor, currency, amount, notation)
+    Payment::parse(routing.configuration, id, signer, parties.creditor, currency, amount, notation)
+        .map(|payment| (payment, parties))
         .map_err(|rejection| rejection.detail)
 }

@@ -3,9 +3,10 @@
 //! Such a file is often valid CSV. So each check asks whether the text has a second reading as
 //! payments, and refuses it if so.
 
+use pelham_iso20022::Routing;
 use pelham_types::{
     Configuration, Currency,
-    input::{DecimalMark, Notation, parse_amount, parse_member},
+    input::{DecimalMark, Notation, parse_amount},
 };
 
 use super::{
@@ -22,17 +23,13 @@ const MAX_AMOUNT_FIELD_COUNT: usize = 10;
 /// What people put before a row to disable it.
 const COMMENT_MARKS: [&str; 4] = ["#", "//", "--", ";"];
 
-/// Returns the lines of `record`, which is the header or above it, that look like payments.
-pub(super) fn find_preamble_payments(
+/// Iterates over the numbers of the lines of `record` that look like payments.
+pub(super) fn iter_payment_lines(
     record: &Record,
     header: &Header,
-    configuration: &Configuration,
-) -> Vec<u64> {
-    record
-        .iter_lines()
-        .filter(|(_, text)| is_payment_line(text, header, configuration))
-        .map(|(line, _)| line)
-        .collect()
+    routing: Routing,
+) -> impl Iterator<Item = u64> {
+    record.iter_lines().filter(move |x| is_payment_line(x.1, header, routing)).map(|(line, _)| line)
 }
 
 /// Returns the first problem of `record`'s quotes and delimiters, and the fix.
@@ -43,7 +40,7 @@ pub(super) fn check_structure(
 ) -> Result<(), String> {
     let row = Row { header, fields: &record.fields };
     check_comment_mark(record, header, options)?;
-    check_quoting(record, header, options.configuration)?;
+    check_quoting(record, header, options.routing)?;
     check_width(row)?;
     find_split_amount(row, options).map_or(Ok(()), |amount| {
         Err(format!(
@@ -78,20 +75,12 @@ fn check_comment_mark(
     }
 }
 
-fn check_quoting(
-    record: &Record,
-    header: &Header,
-    configuration: &Configuration,
-) -> Result<(), String> {
+fn check_quoting(record: &Record, header: &Header, routing: Routing) -> Result<(), String> {
     const FIX: &str = "remove the stray quote, or write a quote inside a quoted value as \"\"";
-    if record.source.contains(&b'\n') {
-        let mut lines =
-            record.iter_lines().filter(|line| is_payment_line(line.1, header, configuration));
-        if let Some((line, _)) = lines.nth(1) {
-            return Err(format!(
-                "a double quote joins the payment on line {line} to this row; {FIX}"
-            ));
-        }
+    if record.source.contains(&b'\n')
+        && let Some(line) = iter_payment_lines(record, header, routing).nth(1)
+    {
+        return Err(format!("a double quote joins the payment on line {line} to this row; {FIX}"));
     }
     match record.fields.iter().position(|field| field.quoting == Quoting::Malformed) {
         Some(index) => Err(format!("field {} has text after its closing quote; {FIX}", index + 1)),
@@ -139,8 +128,9 @@ fn find_split_amount(row: Row, options: &CheckOptions) -> Option<String> {
         amount = format!("{amount},{continuation}").into();
         let is_other_payment = |mark| {
             let marked = CheckOptions { decimal_mark: Some(mark), ..*options };
-            parse_payment(Row { header, fields: &joined }, &marked)
-                .is_ok_and(|payment| parse_payment(row, options) != Ok(payment))
+            let parse = |row, options| parse_payment(row, options).ok().map(|(payment, _)| payment);
+            parse(Row { header, fields: &joined }, &marked)
+                .is_some_and(|x| parse(row, options) != Some(x))
         };
         if is_other_payment(DecimalMark::Point) || is_other_payment(DecimalMark::Comma) {
             return Some(amount.into());
@@ -172,7 +162,7 @@ fn extract_digits(field: &str) -> Option<String> {
 
 /// Returns whether one line, read without regard to quotes, is probably a payment. It may have one
 /// invalid value, or else another delimiter and column order than `header`.
-fn is_payment_line(line: &[u8], header: &Header, configuration: &Configuration) -> bool {
+fn is_payment_line(line: &[u8], header: &Header, routing: Routing) -> bool {
     if !line.iter().any(|byte| DELIMITERS.contains(byte)) {
         return false;
     }
@@ -180,7 +170,8 @@ fn is_payment_line(line: &[u8], header: &Header, configuration: &Configuration) 
     let split_line = |delimiter| {
         text.split(char::from(delimiter)).take(MAX_FIELD_COUNT).map(str::trim).collect()
     };
-    let is_member = |value: &str| parse_member(configuration, value).is_ok();
+    let (configuration, is_member) =
+        (routing.configuration, |x: &str| routing.parse_bank(x).is_ok());
     let is_amount =
         |value: &str| configuration.currencies.iter().any(|currency| is_number(value, *currency));
 

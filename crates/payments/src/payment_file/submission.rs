@@ -162,7 +162,9 @@ impl<W: Write, F: FnMut()> OutcomeWriter<W, F> {
             .or_else(|| explain_result(result, is_already_settled))
             .unwrap_or_default();
         let [height, position, time] = match result {
-            TransferResult::Certified(entry) | TransferResult::Open(entry) => {
+            TransferResult::Certified(entry)
+            | TransferResult::Open(entry)
+            | TransferResult::Unverified(entry) => {
                 let (cursor, time_ms) = (entry.get_cursor(), entry.get_header().time_ms);
                 [cursor.height.to_string(), cursor.position.to_string(), format_time(time_ms)]
             }

@@ -309,8 +309,7 @@ fn a_declaration_overrides_an_earlier_one_and_is_unambiguous() {
     let defaults = CheckOptions::new(&CONFIGURATION, AccountId(0));
     let input = Cursor::new(format!(",Name,iban,{HEADER}0,Bob,DE89,A-1,1,5,EUR\n"));
     let file = PaymentFile::check(input, &CheckOptions { declared_columns: &columns, ..defaults });
-    assert_eq!(file.as_ref().unwrap().list_ignored_columns(), ["column 1", "iban"]);
-    assert_eq!(file.unwrap().list_payload_columns(), ["Name"]);
+    assert_eq!(file.unwrap().list_declared_columns(), [&["column 1", "iban"][..], &["Name"]]);
 }
 
 #[test]
@@ -396,7 +395,7 @@ fn a_last_row_without_a_line_end_is_refused_only_if_it_may_be_truncated() {
 }
 
 #[test]
-fn a_total_or_a_comment_is_no_payment_with_any_options() {
+fn a_total_or_a_comment_is_no_payment_with_any_ids() {
     let rows = "INV-1,BKABZZ00,100,EUR\nINV-2,BKACZZ00,250.50,EUR\n";
     for (text, expected) in [
         (format!("{rows}Total,2,350.50,EUR\n"), "line 4: the row looks like a total"),
@@ -410,6 +409,8 @@ fn a_total_or_a_comment_is_no_payment_with_any_options() {
         (format!("{rows}9,2,350.50,EUR\n"), "line 4: the row looks like a total"),
         (format!("H,2,350.50,EUR\n{rows}"), "line 2: the row looks like a total"),
         ("A-1,1,5,EUR\nTOTAL-2027-01,1,5,EUR\n".into(), "line 3: the row looks like a total"),
+        (format!("{rows}INV-3,BKABZZ00,350.50,EUR\n"), "line 4: the amount is the sum"),
+        (format!("INV-0,BKABZZ00,350.50,EUR\n{rows}"), "line 2: the amount is the sum"),
         (format!("{rows},,350.50,\n"), "line 4: id is empty"),
         (format!("{rows}# INV-4,1,5,EUR\n"), "line 4: the row looks commented out"),
         (format!("{rows}// INV-4,1,5,EUR\n"), "line 4: the row looks commented out"),
@@ -423,7 +424,7 @@ fn a_total_or_a_comment_is_no_payment_with_any_options() {
     let message = check_bytes(format!("{HEADER}{rows}//INV-4,1,5,EUR\n"), false).unwrap_err();
     assert!(message.contains("line 4: the row looks commented out"), "{message}");
     assert!(get_error(format!("note,{HEADER}#rent,A,1,5,EUR\n")).contains("commented out"));
-    for row in ["INV-3,BKABZZ00,350.50,EUR", "TOTAL-7,BKABZZ00,5,EUR", "rent,2,5,EUR"] {
+    for row in ["INV-3,BKABZZ00,350.50,USD", "TOTAL-7,BKABZZ00,5,EUR", "rent,2,5,EUR"] {
         assert_eq!(list_payments(format!("{HEADER}{rows}{row}\n")).len(), 3, "{row}");
     }
 }

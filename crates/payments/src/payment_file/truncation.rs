@@ -26,7 +26,7 @@ pub(super) fn check_last_row(
         return Ok(());
     }
     let name = row.header.columns[index].name.as_str();
-    let value = row.get_value(name)?;
+    let (value, configuration) = (row.get_value(name)?, options.routing.configuration);
     let is_quoted = row.fields.get(index).is_some_and(|field| field.quoting == Quoting::Quoted);
     // In free text, even a closing quote may be the first half of an escaped one.
     let is_complete = match name {
@@ -35,8 +35,8 @@ pub(super) fn check_last_row(
         "id" | "amount" | "creditor" | "debtor" | "deadline" if is_quoted => true,
         "id" => is_uuid(value) && !is_text_id(value),
         "amount" => is_complete_amount(value, checked.payment.currency, decimal_mark),
-        "creditor" => is_complete_member(value, checked.payment.creditor, options.configuration),
-        "debtor" => is_complete_member(value, options.signer, options.configuration),
+        "creditor" => is_complete_member(value, checked.payment.creditor, configuration),
+        "debtor" => is_complete_member(value, options.signer, configuration),
         "deadline" => matches!(value.as_bytes(), [.., b'Z' | b'z'] | [.., b':', _, _]),
         _ => false,
     };
@@ -64,13 +64,16 @@ fn is_complete_amount(amount: &str, currency: Currency, decimal_mark: Option<Dec
         && [decimal_mark, detect_decimal_mark(&format!("{whole}000"), currency)].contains(&mark)
 }
 
-/// Returns whether `text`, which names `member`, is the prefix of no other member's name.
+/// Returns whether `text`, which names `member`, is the prefix of no other member's name, and of no
+/// indirect participant's, which the payload would state.
 fn is_complete_member(text: &str, member: AccountId, configuration: &Configuration) -> bool {
     let has_prefix = |name: &String| {
         name.get(..text.len()).is_some_and(|start| start.eq_ignore_ascii_case(text))
     };
-    !configuration.iter_accounts().filter(|(id, _)| *id != member).any(|(id, account)| {
-        let indexes = [id.to_string(), format!("index:{id}")];
-        account.iter_bics().chain(account.iter_clearing_ids()).chain(&indexes).any(has_prefix)
-    })
+    let mut entries = configuration.directory.get_entries().iter();
+    !entries.any(|entry| has_prefix(&entry.identifier))
+        && !configuration.iter_accounts().filter(|(id, _)| *id != member).any(|(id, account)| {
+            let indexes = [id.to_string(), format!("index:{id}")];
+            account.iter_bics().chain(account.iter_clearing_ids()).chain(&indexes).any(has_prefix)
+        })
 }

@@ -74,8 +74,9 @@ fn a_conflict_states_the_outcome_of_the_other_payment() {
 /// Each answer is that with all keys, and that after their loss.
 #[test]
 fn a_copy_matches_if_its_values_its_content_and_the_references_that_both_state_are_equal() {
-    const MATCH: [&str; 2] = ["ACSC", "ACSC unverified"];
-    const OTHER_CONTENT: [&str; 2] = [CONFLICT, "ACSC unverified"];
+    const UNVERIFIED: &str = "PDNG ORIGINAL-ACSC unverified";
+    const MATCH: [&str; 2] = ["ACSC", UNVERIFIED];
+    const OTHER_CONTENT: [&str; 2] = [CONFLICT, UNVERIFIED];
     let (fixture, credit) = (Fixture::new(EndToEndId), Credit::new(1));
     fixture.settle_transaction(DEBTOR, credit);
     let cases = [

@@ -1,9 +1,13 @@
 //! No later copy, payment or key loss changes a final answer.
 
-use pelham_types::IdElement::{TransactionId, Uetr};
+use pelham_types::{
+    AccountId, DirectoryEntry,
+    IdElement::{TransactionId, Uetr},
+    OPERATOR, Operation,
+};
 
 use crate::{
-    examples::{CAMT056, PACS004, PACS008, build_message, build_return},
+    examples::{CAMT056, PACS004, PACS008, add_element, build_message, build_return, format_agent},
     fixture::{CREDITOR, DEBTOR, Fixture, build_resolution, build_submission},
     requests::{Credit, CreditType, Original, Reference::Uuid, Return},
 };
@@ -68,7 +72,10 @@ fn a_settlement_is_not_reported_as_late_after_a_key_loss() {
     fixture.access_chain(|chain| chain.replace_lost_key(DEBTOR));
     fixture.assert_answers(
         DEBTOR,
-        [(build_submission(late), "ACSC unverified"), (build_resolution(late), "ACSC unverified")],
+        [
+            (build_submission(late), "PDNG ORIGINAL-ACSC unverified"),
+            (build_resolution(late), "PDNG ORIGINAL-ACSC unverified"),
+        ],
     );
 }
 
@@ -83,11 +90,11 @@ fn a_refusal_by_a_key_is_final_after_a_key_loss() {
 }
 
 #[test]
-fn a_delivered_notice_stays_delivered_after_a_key_loss() {
+fn a_delivered_notice_is_not_rejected_after_a_key_loss() {
     let fixture = Fixture::new(Uetr);
     fixture.assert_statuses(DEBTOR, [(PACS008.into(), "ACSC"), (CAMT056.into(), "ACTC")]);
     fixture.access_chain(|chain| chain.replace_lost_key(DEBTOR));
-    fixture.assert_statuses(DEBTOR, [(CAMT056.into(), "ACTC unverified")]);
+    fixture.assert_statuses(DEBTOR, [(CAMT056.into(), "PDNG unverified")]);
 }
 
 #[test]
@@ -101,4 +108,41 @@ fn the_resolution_of_an_invalid_transaction_stops_its_corrected_copy_of_either_t
         });
         fixture.assert_answers(DEBTOR, copies);
     }
+}
+
+#[test]
+fn a_message_keeps_its_outcome_when_its_creditor_bank_moves_or_leaves_the_directory() {
+    let fixture = Fixture::new(Uetr);
+    let route_banks = |members: &[u16]| {
+        let names = ["CREDZZ00", "SAVEZZ00"].map(String::from);
+        let build_entry = |(identifier, member): (&String, &u16)| DirectoryEntry {
+            identifier: identifier.clone(),
+            name: String::new(),
+            member: AccountId(*member),
+            first_date: 0,
+            last_date: None,
+            payment_limits: Vec::new(),
+        };
+        let added = names.iter().zip(members).map(build_entry).collect();
+        let operation = Operation::ChangeDirectory { added, removed: names.into() };
+        fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+    };
+    let by_chain = PACS008.replace("BKABZZ00", "CREDZZ00");
+    let build_instructed =
+        |bic| add_element(&build_message(1, "UETR"), &format_agent("InstdAgt", bic));
+    for members in [&[1, 3][..], &[2, 3], &[]] {
+        route_banks(members);
+        fixture.assert_statuses(
+            DEBTOR,
+            [
+                (by_chain.clone(), "ACSC"),
+                (by_chain.replace("09:15", "10:30"), "ACSC"),
+                (by_chain.replace("125.50", "125.51"), "RJCT AM05 ORIGINAL-ACSC"),
+                (by_chain.replace("Order", "Other"), "RJCT AM05 ORIGINAL-ACSC"),
+                (build_instructed("CREDZZ00"), "ACSC"),
+                (build_instructed("SAVEZZ00"), "RJCT AM05 ORIGINAL-ACSC"),
+            ],
+        );
+    }
+    assert_eq!(fixture.get_net_paid_amount(), 2 * 12_550);
 }

@@ -11,6 +11,7 @@ mod memory;
 mod model;
 mod old_messages;
 mod open_payments;
+mod payloads;
 mod requests;
 mod returns;
 mod selection;

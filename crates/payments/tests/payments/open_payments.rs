@@ -7,7 +7,7 @@ use pelham_client::{CertifiedEntry, Mode, Transfer, TransferResult};
 use pelham_iso20022::format_ledger_reference;
 use pelham_payments::{
     Ledger,
-    open_payments::{answer_payment, cancel_payment},
+    open_payments::{answer_payment, cancel_payment, finish_open_payment},
 };
 use pelham_types::{AccountId, IdElement, Outcome};
 use tokio::time::sleep;
@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Submits `transfer` in `mode`, with a timeout that outlasts the test, and returns its first entry.
-fn open_payment(fixture: &Fixture, transfer: Transfer, mode: Mode) -> CertifiedEntry {
+pub fn open_payment(fixture: &Fixture, transfer: Transfer, mode: Mode) -> CertifiedEntry {
     let mut transfer = transfer.with_mode(mode, NonZeroU32::new(3_600_000).unwrap());
     transfer.start_timeout(fixture.access_chain(|chain| chain.get_header().time_ms));
     let first = submit_transfer(fixture, DEBTOR, transfer);
@@ -28,7 +28,7 @@ fn open_payment(fixture: &Fixture, transfer: Transfer, mode: Mode) -> CertifiedE
     first
 }
 
-fn submit_transfer(fixture: &Fixture, member: AccountId, transfer: Transfer) -> CertifiedEntry {
+pub fn submit_transfer(fixture: &Fixture, member: AccountId, transfer: Transfer) -> CertifiedEntry {
     let result =
         fixture.run_session(member, async |session| session.submit_transfer(transfer).await);
     result.get_entry().unwrap().clone()
@@ -119,4 +119,26 @@ fn an_answer_never_gets_the_status_of_another_payment_that_a_reservations_payloa
     let acceptance = replace_element(&acceptance, "OrgnlEndToEndId", "");
     fixture.assert_statuses(CREDITOR, [(replace_element(&acceptance, "OrgnlUETR", ""), "ACSC")]);
     assert_eq!(fixture.get_net_paid_amount(), 12_551);
+}
+
+#[test]
+fn a_retry_never_reports_a_settled_payment_as_open() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    let transfer = Transfer::new(CREDITOR, EUR, 100);
+    let first = open_payment(&fixture, transfer, Mode::TwoPhase);
+    let first = fixture
+        .access_chain(|chain| chain.find_entry_at(first.get_cursor()).unwrap().certified.clone());
+    let finish_retry = || {
+        let result = TransferResult::Open(first.clone());
+        get_outcome(fixture.run_session(DEBTOR, async |x| finish_open_payment(x, result).await))
+    };
+    assert_eq!(finish_retry(), Some(Outcome::Reserved));
+    fixture.run_session(CREDITOR, async |session| {
+        answer_payment(session, first.clone(), None).await;
+        sleep(2 * MAX_READ_LAG).await;
+    });
+    fixture.access_chain(|chain| chain.has_faults = true);
+    let outcomes = Vec::from_iter((0..500).map(|_| finish_retry()));
+    assert!(!outcomes.contains(&Some(Outcome::Reserved)));
+    assert!(outcomes.contains(&Some(Outcome::Settled)) && outcomes.contains(&None));
 }

@@ -361,9 +361,9 @@ pub async fn send_message(
 fn convert_result(id: Reference, result: &TransferResult) -> TransactionStatus {
     let status =
         TransactionStatus::new(References::default(), Some(id.derive_id()), get_status(result));
-    let TransferResult::Certified(entry) = result else { return status };
-    let is_content_unverified = entry.is_content_unverified();
-    TransactionStatus { is_repeat: !entry.is_own(), is_content_unverified, ..status }
+    let is_repeat = matches!(result, TransferResult::Certified(entry) if !entry.is_own());
+    let is_content_unverified = matches!(result, TransferResult::Unverified(_));
+    TransactionStatus { is_repeat, is_content_unverified, ..status }
 }
 
 fn format_message(debtor: AccountId, transactions: &[Transaction]) -> String {

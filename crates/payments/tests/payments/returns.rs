@@ -71,7 +71,10 @@ fn a_return_id_pays_once_even_if_a_copy_corrects_the_original() {
     fixture.access_chain(|chain| chain.replace_lost_key(CREDITOR));
     fixture.assert_answers(
         CREDITOR,
-        [(build_submission(item), "ACSC unverified"), (build_submission(corrected), CONFLICT)],
+        [
+            (build_submission(item), "PDNG ORIGINAL-ACSC unverified"),
+            (build_submission(corrected), CONFLICT),
+        ],
     );
     assert_eq!(fixture.get_net_paid_amount(), 140);
 }

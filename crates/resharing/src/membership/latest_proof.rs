@@ -18,7 +18,7 @@ pub(super) fn read_latest_proof(
     file_system: &dyn FileSystem,
 ) -> Result<Option<Arc<CommitteeProof>>, StorageError> {
     match state_file::read_value(file_system, FILE_NAME, FORMAT_VERSION) {
-        Err(StorageError::Damaged { .. }) => Ok(None),
+        Err(error) if error.is_data_loss() => Ok(None),
         result => result,
     }
 }

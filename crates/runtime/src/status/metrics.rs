@@ -17,7 +17,10 @@ use super::{
 type Metric<T> = (&'static str, &'static str, T);
 type PeerValue = fn(&PeerReport) -> u64;
 
-const PEER_GAUGES: [Metric<PeerValue>; 5] = [
+const PEER_GAUGES: [Metric<PeerValue>; 6] = [
+    ("peer_service_failing", "Whether the peer's service address has failed a probe", |peer| {
+        peer.is_service_failing.into()
+    }),
     ("peer_link_up", "Whether the peer was heard from recently", |peer| peer.is_link_up.into()),
     ("peer_voting", "Whether the peer votes in current rounds", |peer| {
         (peer.state == PeerState::Voting).into()
@@ -32,12 +35,6 @@ const PEER_COUNTERS: [Metric<PeerValue>; 3] = [
     ("peer_retransmitted_bytes_total", "Mesh bytes sent again", |peer| peer.retransmitted_bytes),
     ("peer_received_bytes_total", "Mesh bytes received from the peer", |peer| peer.received_bytes),
 ];
-
-pub(super) fn encode_metrics(report: &Report) -> String {
-    let mut encoder = Encoder(String::new());
-    encoder.write_report(report).expect("writing to a String cannot fail");
-    encoder.0
-}
 
 impl Report {
     /// The values are in milliseconds.
@@ -144,6 +141,16 @@ impl Report {
                 self.storage.lost_segment_count,
             ),
             (
+                "damaged_heights",
+                "Heights that are being checked or restored after damage or a loss",
+                self.storage.damaged_height_count,
+            ),
+            (
+                "scan_period_seconds",
+                "The longest time between two reads of a height or an ID by the scan",
+                self.storage.scan_period_seconds,
+            ),
+            (
                 "id_filter_bytes",
                 "The memory of the ID index's filters",
                 self.id_index.filter_bytes as u64,
@@ -221,10 +228,11 @@ impl Report {
     }
 }
 
-struct Encoder(String);
+#[derive(Default)]
+pub(crate) struct Encoder(pub(super) String);
 
 impl Encoder {
-    fn write_report(&mut self, report: &Report) -> fmt::Result {
+    pub(super) fn write_report(&mut self, report: &Report) -> fmt::Result {
         self.write_header("validator_info", "The release and the network", "gauge")?;
         let (index, network_id) = (report.index.to_string(), report.network_id.to_string());
         let labels = [("version", report.version), ("index", &index), ("network_id", &network_id)];
@@ -237,13 +245,11 @@ impl Encoder {
             [("gauge", report.list_gauges()), ("counter", report.list_counters())]
         {
             for (name, help, value) in metrics {
-                self.write_header(name, help, kind)?;
-                self.write_sample(name, &[], value)?;
+                self.write_metric(name, help, kind, value)?;
             }
         }
         for (name, help, value_ms) in report.list_time_gauges() {
-            self.write_header(name, help, "gauge")?;
-            self.write_sample(name, &[], value_ms as f64 / 1000.0)?;
+            self.write_metric(name, help, "gauge", value_ms as f64 / 1000.0)?;
         }
         let help = "The time from accepting a bundle to its certificate";
         let metric = ("receipt_latency_seconds", help, &report.gateway.latency);
@@ -296,11 +302,22 @@ impl Encoder {
         self.write_sample(&format!("{name}_count"), &[], histogram.sample_count)
     }
 
-    fn write_header(&mut self, name: &str, help: &str, kind: &str) -> fmt::Result {
+    pub fn write_metric(
+        &mut self,
+        name: &str,
+        help: &str,
+        kind: &str,
+        value: impl Display,
+    ) -> fmt::Result {
+        self.write_header(name, help, kind)?;
+        self.write_sample(name, &[], value)
+    }
+
+    pub fn write_header(&mut self, name: &str, help: &str, kind: &str) -> fmt::Result {
         writeln!(self.0, "# HELP pelham_{name} {help}\n# TYPE pelham_{name} {kind}")
     }
 
-    fn write_sample(
+    pub fn write_sample(
         &mut self,
         name: &str,
         labels: &[(&str, &str)],

@@ -9,9 +9,12 @@ mod metrics;
 mod peers;
 mod report;
 mod server;
+mod service_probes;
 mod shared;
 mod versions;
 
 pub(crate) use advertisement::Advertisement;
-pub(crate) use server::start_server;
+pub(crate) use metrics::Encoder;
+pub(crate) use server::{StatusSource, start_server};
+pub(crate) use service_probes::start_service_probes;
 pub(crate) use shared::SharedStatus;

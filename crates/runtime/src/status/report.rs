@@ -102,6 +102,8 @@ pub(super) struct PeerReport {
     /// Whether the validator itself has stated `is_repaired`.
     pub is_repair_known: bool,
     pub is_link_up: bool,
+    /// Whether the last probe of its service address has failed.
+    pub is_service_failing: bool,
     pub is_faulty: bool,
     pub has_evidence: bool,
     pub sent_bytes: u64,
@@ -228,6 +230,7 @@ impl SharedStatus {
                 state,
                 state_duration_ms: since.elapsed().as_millis() as u64,
                 round: status.peer_rounds.get(usize::from(index)).copied().unwrap_or(0),
+                is_service_failing: self.failing_services.lock().contains(index),
                 is_repaired: is_complete == Some(true),
                 is_repair_known: is_complete.is_some(),
                 is_link_up: link.is_up,

@@ -1,6 +1,6 @@
 //! The HTTP endpoints. They are read-only and unauthenticated, so they default to loopback.
 
-use std::{collections::VecDeque, net::SocketAddr, sync::Arc, thread, time::Duration};
+use std::{collections::VecDeque, fmt, net::SocketAddr, sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
 use http_body_util::Full;
@@ -17,7 +17,7 @@ use tokio::{
     time,
 };
 
-use super::{SharedStatus, metrics::encode_metrics};
+use super::{Encoder, SharedStatus};
 use crate::RuntimeError;
 
 /// A further connection closes the oldest one, so idle connections never delay a request.
@@ -32,10 +32,53 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TEXT: &str = "text/plain; charset=utf-8";
 const METRICS: &str = "text/plain; version=0.0.4; charset=utf-8";
 
+/// The answers of a validator or an observer.
+pub(crate) trait StatusSource: Send + Sync {
+    fn check_health(&self) -> Result<(), String>;
+    /// Returns the lines that follow `ok`, or the reason why the process is not ready.
+    fn check_readiness(&self) -> Result<&'static str, String>;
+    /// Returns the JSON of `/status`. It may wait for the disk, as may [`Self::write_metrics`].
+    fn encode_status(&self) -> serde_json::Result<Vec<u8>>;
+    fn write_metrics(&self, encoder: &mut Encoder) -> fmt::Result;
+    /// Returns the content type and the body of the status page's file at `path`.
+    fn find_page_file(&self, _path: &str) -> Option<(&'static str, &'static str)> {
+        None
+    }
+}
+
+impl StatusSource for SharedStatus {
+    fn check_health(&self) -> Result<(), String> {
+        self.check_health()
+    }
+
+    fn check_readiness(&self) -> Result<&'static str, String> {
+        let is_attested = self.get_snapshot().is_some_and(|x| x.status.restart.is_attested);
+        let note = if is_attested { "started with --attest-current\n" } else { "" };
+        self.check_readiness().map(|()| note)
+    }
+
+    fn encode_status(&self) -> serde_json::Result<Vec<u8>> {
+        serde_json::to_vec(&self.build_report())
+    }
+
+    fn write_metrics(&self, encoder: &mut Encoder) -> fmt::Result {
+        encoder.write_report(&self.build_report())
+    }
+
+    fn find_page_file(&self, path: &str) -> Option<(&'static str, &'static str)> {
+        match path {
+            "/" => Some(("text/html; charset=utf-8", include_str!("page/index.html"))),
+            "/page.css" => Some(("text/css", include_str!("page/page.css"))),
+            "/page.js" => Some(("text/javascript", include_str!("page/page.js"))),
+            _ => None,
+        }
+    }
+}
+
 /// Binds `address` and serves it on its own thread, which clients' and peers' load cannot occupy.
 pub(crate) fn start_server(
     address: SocketAddr,
-    shared_status: Arc<SharedStatus>,
+    shared_status: Arc<dyn StatusSource>,
 ) -> Result<(), RuntimeError> {
     let mut builder = Builder::new_current_thread();
     builder.enable_all().thread_name("status");
@@ -47,7 +90,7 @@ pub(crate) fn start_server(
     Ok(())
 }
 
-async fn serve_connections(listener: TcpListener, shared_status: Arc<SharedStatus>) {
+async fn serve_connections(listener: TcpListener, shared_status: Arc<dyn StatusSource>) {
     let mut connections = VecDeque::<JoinHandle<_>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -75,59 +118,53 @@ async fn serve_connections(listener: TcpListener, shared_status: Arc<SharedStatu
 }
 
 async fn dispatch_request(
-    shared_status: Arc<SharedStatus>,
+    shared_status: Arc<dyn StatusSource>,
     request: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, &'static str> {
     if !["/status", "/metrics"].contains(&request.uri().path()) {
-        return Ok(handle_request(&shared_status, &request));
+        return Ok(handle_request(&*shared_status, &request));
     }
     // A report reads from the store. Unlike a queued blocking task, a wait ends with its connection.
     static REPORT_PERMITS: Semaphore = Semaphore::const_new(MAX_REPORT_THREADS);
     let permit = REPORT_PERMITS.acquire().await.map_err(|_| "the semaphore is closed")?;
-    let build_report = move || (handle_request(&shared_status, &request), permit).0;
+    let build_report = move || (handle_request(&*shared_status, &request), permit).0;
     spawn_blocking(build_report).await.map_err(|_| "the report task was cancelled")
 }
 
 fn handle_request(
-    shared_status: &SharedStatus,
+    shared_status: &dyn StatusSource,
     request: &Request<Incoming>,
 ) -> Response<Full<Bytes>> {
     if ![Method::GET, Method::HEAD].contains(request.method()) {
         return build_response(StatusCode::METHOD_NOT_ALLOWED, TEXT, "only GET is supported\n");
     }
     let (content_type, body): (_, Bytes) = match request.uri().path() {
-        "/" => ("text/html; charset=utf-8", include_str!("page/index.html").into()),
-        "/page.css" => ("text/css", include_str!("page/page.css").into()),
-        "/page.js" => ("text/javascript", include_str!("page/page.js").into()),
-        "/healthz" => return build_probe_response(shared_status.check_health()),
-        "/readyz" => return build_readiness_response(shared_status),
-        "/metrics" => (METRICS, encode_metrics(&shared_status.build_report()).into()),
+        "/healthz" => return build_probe_response(shared_status.check_health().map(|()| "")),
+        "/readyz" => return build_probe_response(shared_status.check_readiness()),
+        "/metrics" => {
+            let mut encoder = Encoder::default();
+            shared_status.write_metrics(&mut encoder).expect("writing to a String cannot fail");
+            (METRICS, encoder.0.into())
+        }
         "/status" => {
-            let body = serde_json::to_vec(&shared_status.build_report());
-            ("application/json", body.expect("a report has only string keys").into())
+            let body = shared_status.encode_status().expect("a report has only string keys");
+            ("application/json", body.into())
         }
-        _ => {
-            let hint = "the paths are /, /status, /metrics, /healthz and /readyz\n";
-            return build_response(StatusCode::NOT_FOUND, TEXT, hint);
-        }
+        path => match shared_status.find_page_file(path) {
+            Some((content_type, body)) => (content_type, body.into()),
+            None => {
+                let page = shared_status.find_page_file("/").map_or("", |_| "/, ");
+                let hint = format!("the paths are {page}/status, /metrics, /healthz and /readyz\n");
+                return build_response(StatusCode::NOT_FOUND, TEXT, hint);
+            }
+        },
     };
     build_response(StatusCode::OK, content_type, body)
 }
 
-fn build_readiness_response(shared_status: &SharedStatus) -> Response<Full<Bytes>> {
-    let is_attested =
-        shared_status.get_snapshot().is_some_and(|snapshot| snapshot.status.restart.is_attested);
-    match shared_status.check_readiness() {
-        Ok(()) if is_attested => {
-            build_response(StatusCode::OK, TEXT, "ok\nstarted with --attest-current\n")
-        }
-        result => build_probe_response(result),
-    }
-}
-
-fn build_probe_response(result: Result<(), String>) -> Response<Full<Bytes>> {
+fn build_probe_response(result: Result<&str, String>) -> Response<Full<Bytes>> {
     match result {
-        Ok(()) => build_response(StatusCode::OK, TEXT, "ok\n"),
+        Ok(note) => build_response(StatusCode::OK, TEXT, format!("ok\n{note}")),
         Err(reason) => build_response(StatusCode::SERVICE_UNAVAILABLE, TEXT, reason + "\n"),
     }
 }

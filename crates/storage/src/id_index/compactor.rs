@@ -265,15 +265,20 @@ impl Compactor {
         let plans = self.iter_idle_runs().filter_map(|(shard, runs)| {
             let shapes = self.measure_runs(runs);
             let plan = self.policy.plan_merge(shard, &shapes, max_entry_count)?;
-            Some((shard, runs, shapes[plan.inputs.start].is_probed, plan))
+            // No insertion has yet shown whether the newest run is probed, so its filter stands for that.
+            let needs_filter = |index: usize| match index + 1 == runs.len() {
+                true => runs[index].run.is_filter_requested.load(Relaxed),
+                false => shapes[index].is_probed,
+            };
+            Some((shard, runs, plan.inputs.clone().any(needs_filter), plan))
         });
-        let (shard, runs, is_probed, plan) = plans.min_by_key(|(.., plan)| plan.entry_count)?;
+        let (shard, runs, needs_filter, plan) = plans.min_by_key(|(.., plan)| plan.entry_count)?;
         let inputs = runs[plan.inputs].iter().map(|filtered| filtered.run.clone()).collect();
         let output_shards = match plan.is_split {
             true => (0..SHARD_COUNT as u8).map(Some).collect(),
             false => [shard].into(),
         };
-        Some(Merge::new(inputs, output_shards, is_probed))
+        Some(Merge::new(inputs, output_shards, needs_filter))
     }
 
     /// Returns the shape of each of `runs`, which are the newest of one partition.

@@ -62,10 +62,12 @@ impl DerefMut for Memory {
 }
 
 /// Returns the bit that a key with `hash` sets in word `index` of its block.
+#[inline]
 fn get_bit(hash: u64, index: usize) -> u64 {
     1 << ((hash >> (6 * index)) & 63)
 }
 
+#[inline]
 pub(super) fn insert_hash(block: &mut [u8; BLOCK_BYTES], hash: u64) {
     for (index, word) in block.as_chunks_mut().0.iter_mut().enumerate() {
         *word = (u64::from_le_bytes(*word) | get_bit(hash, index)).to_le_bytes();
@@ -73,6 +75,7 @@ pub(super) fn insert_hash(block: &mut [u8; BLOCK_BYTES], hash: u64) {
 }
 
 /// Returns false if the leading `words` of a block exclude the key with `hash`.
+#[inline]
 pub(super) fn matches_hash(words: &[Word], hash: u64) -> bool {
     let words = words.iter().copied().map(u64::from_le_bytes).enumerate();
     words.fold(0, |missing, (index, word)| missing | (get_bit(hash, index) & !word)) == 0
@@ -121,6 +124,7 @@ impl Filter {
         Ok(filter)
     }
 
+    #[inline]
     pub fn get_block(&self, position: u64) -> &[Word] {
         let start = scale_position(position, self.block_count) * self.word_count;
         &self.memory.as_chunks().0[start..start + self.word_count]

@@ -22,6 +22,7 @@ pub(super) struct Key {
 }
 
 impl Key {
+    #[inline]
     pub fn get_shard(&self) -> usize {
         (self.high >> (u64::BITS - SHARD_BITS)) as usize
     }
@@ -36,6 +37,7 @@ pub(super) struct Entry {
 impl Entry {
     pub const ENCODED_BYTES: usize = 26;
 
+    #[inline]
     pub fn encode(&self, bytes: &mut [u8; Self::ENCODED_BYTES]) {
         bytes[..8].copy_from_slice(&self.key.high.to_le_bytes());
         bytes[8..16].copy_from_slice(&self.key.low.to_le_bytes());
@@ -43,6 +45,7 @@ impl Entry {
         bytes[24..].copy_from_slice(&self.key.debtor.to_le_bytes());
     }
 
+    #[inline]
     pub fn decode(bytes: &[u8; Self::ENCODED_BYTES]) -> Self {
         let (words, _) = bytes.as_chunks();
         let [high, low, value] = [words[0], words[1], words[2]].map(u64::from_le_bytes);
@@ -84,6 +87,7 @@ impl Permutation {
     }
 }
 
+#[inline]
 fn build_key(debtor: u16, encrypted_id: aes::Block) -> Key {
     let offset = DEBTOR_STRIDE.wrapping_mul(debtor.into());
     let key = u128::from_le_bytes(encrypted_id.into()).wrapping_add(offset);
@@ -91,6 +95,7 @@ fn build_key(debtor: u16, encrypted_id: aes::Block) -> Key {
 }
 
 /// Maps a uniform `position` to `0..count`, preserving order.
+#[inline]
 pub(super) fn scale_position(position: u64, count: usize) -> usize {
     ((u128::from(position) * count as u128) >> 64) as usize
 }

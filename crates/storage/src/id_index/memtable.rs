@@ -34,6 +34,7 @@ pub(super) enum Probe {
     Vacant { slot_index: usize },
 }
 
+#[inline]
 fn get_tag(key: &Key) -> u32 {
     key.low as u32 & !NUMBER_MASK
 }
@@ -52,6 +53,7 @@ impl Memtable {
         self.slots.iter_mut().for_each(|slot| *slot.get_mut() = 0);
     }
 
+    #[inline]
     pub fn find_key(&self, key: &Key) -> Probe {
         let mut slot_index = self.get_home_slot(key.high);
         while let slot @ 1.. = self.slots[slot_index].load(Acquire) {
@@ -68,6 +70,7 @@ impl Memtable {
     }
 
     /// Returns the value of `key` if it is among the first `entry_count` entries.
+    #[inline]
     pub fn get_value(&self, key: &Key, entry_count: usize) -> Option<u64> {
         match self.find_key(key) {
             Probe::Found { entry_index, value } if entry_index < entry_count => Some(value),
@@ -77,6 +80,7 @@ impl Memtable {
 
     /// Stores `entry` in the vacant slot that [`Self::find_key`] returned. Returns whether the
     /// table is now full, which keeps the last slot empty and so ends every probe sequence.
+    #[inline]
     pub fn insert_entry(&self, entry: &Entry, entry_index: usize, slot_index: usize) -> bool {
         let [high, low, value] = &self.words[entry_index];
         high.store(entry.key.high, Relaxed);
@@ -88,6 +92,7 @@ impl Memtable {
     }
 
     /// Returns the address at which a search for `key` starts.
+    #[inline]
     pub fn get_first_slot(&self, key: &Key) -> &AtomicU32 {
         &self.slots[self.get_home_slot(key.high)]
     }
@@ -116,10 +121,12 @@ impl Memtable {
         }
     }
 
+    #[inline]
     fn get_home_slot(&self, high: u64) -> usize {
         scale_position(high, self.slots.len() - OVERFLOW_SLOTS)
     }
 
+    #[inline]
     pub fn get_entry(&self, index: usize) -> Entry {
         let [high, low, value] = self.words[index].each_ref().map(|word| word.load(Relaxed));
         Entry { key: Key { high, low, debtor: self.debtors[index].load(Relaxed) }, value }

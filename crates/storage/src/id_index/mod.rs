@@ -60,7 +60,7 @@ use crate::{FileSystem, Result, StorageError};
 /// Bounds the memory of retained memtables, to 570 MB at the default capacity.
 const MAX_RETAINED_MEMTABLES: usize = 128;
 /// One of this many insertions counts the runs that it probes, for the merge policy.
-const PROBE_SAMPLE_INTERVAL: u64 = 8;
+const PROBE_SAMPLE_INTERVAL: u64 = 32;
 
 /// Tuning parameters, which may change between restarts.
 #[derive(Clone, Copy, Debug)]
@@ -261,6 +261,7 @@ impl IdIndex {
     }
 
     /// Stores the new `entry` of `id` in the active memtable's vacant slot `slot_index`.
+    #[inline]
     fn insert_entry(&mut self, entry: &Entry, id: u128, slot_index: usize) -> Result<()> {
         let is_full = self.view.active.insert_entry(entry, self.view.active_count, slot_index);
         self.view.active_count += 1;
@@ -269,12 +270,21 @@ impl IdIndex {
     }
 
     /// Searches the memtables, and the runs with entries of `first_flush` or a later flush.
+    #[inline]
     fn probe_entries(&self, key: &Key, id: u128, first_flush: u64) -> Result<Option<u64>> {
         if key.high.is_multiple_of(PROBE_SAMPLE_INTERVAL) {
-            let runs = self.view.runs.get_candidates(key, id);
-            runs.for_each(|filtered| filtered.run.record_probes(PROBE_SAMPLE_INTERVAL));
+            self.record_probes(key, id);
         }
-        self.reader.search_view(&self.view, key, id, first_flush)
+        match first_flush > self.view.runs.flushed_count {
+            true => Ok(self.view.search_unflushed(key, id)),
+            false => self.reader.search_view(&self.view, key, id, first_flush),
+        }
+    }
+
+    #[cold]
+    fn record_probes(&self, key: &Key, id: u128) {
+        let runs = self.view.runs.get_candidates(key, id);
+        runs.for_each(|filtered| filtered.run.record_probes(PROBE_SAMPLE_INTERVAL));
     }
 
     #[cold]

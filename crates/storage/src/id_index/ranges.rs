@@ -11,25 +11,29 @@ pub(super) struct IdRanges {
     debtors: Vec<u16>,
     /// The inclusive bounds for each element of `debtors`.
     bounds: Vec<(u128, u128)>,
+    /// The index of the last included debtor, whose IDs are usually consecutive.
+    #[borsh(skip)]
+    last_index: usize,
 }
 
 impl IdRanges {
+    #[inline]
     pub fn contains_id(&self, debtor: u16, id: u128) -> bool {
         let bounds = self.find_debtor(debtor).ok().and_then(|index| self.bounds.get(index));
         bounds.is_some_and(|&(lowest, highest)| lowest <= id && id <= highest)
     }
 
+    #[inline]
     pub fn include_id(&mut self, debtor: u16, id: u128) {
-        match self.find_debtor(debtor) {
-            Ok(index) => {
-                let (lowest, highest) = self.bounds[index];
-                self.bounds[index] = (lowest.min(id), highest.max(id));
-            }
-            Err(index) => {
+        if self.debtors.get(self.last_index) != Some(&debtor) {
+            self.last_index = self.find_debtor(debtor).unwrap_or_else(|index| {
                 self.debtors.insert(index, debtor);
                 self.bounds.insert(index, (id, id));
-            }
+                index
+            });
         }
+        let (lowest, highest) = &mut self.bounds[self.last_index];
+        (*lowest, *highest) = (id.min(*lowest), id.max(*highest));
     }
 
     pub fn include_ranges(&mut self, other: &Self) {
@@ -39,6 +43,7 @@ impl IdRanges {
         }
     }
 
+    #[inline]
     fn find_debtor(&self, debtor: u16) -> Result<usize, usize> {
         // Debtors are member indices, so they are usually dense.
         if self.debtors.get(usize::from(debtor)) == Some(&debtor) {

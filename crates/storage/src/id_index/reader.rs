@@ -80,11 +80,13 @@ struct DiskSearch<'a> {
 
 impl IdLookup {
     /// Returns the debtor and the ID.
+    #[inline]
     pub fn get_id(&self) -> (u16, u128) {
         (self.key.debtor, self.id)
     }
 
     /// Returns the value that was found.
+    #[inline]
     pub fn get_value(&self) -> Option<u64> {
         self.result.get_value()
     }
@@ -135,10 +137,14 @@ impl IdIndexReader {
         let view = self.0.view.load_full();
         let keys = self.0.permutation.compute_keys(ids.iter().copied());
         let (mut values, mut searches) = (Vec::with_capacity(ids.len()), Vec::new());
+        let (mut blocks, mut matches) = (Vec::new(), [false; PREFETCH_IDS]);
         for (key_group, id_group) in keys.chunks(PREFETCH_IDS).zip(ids.chunks(PREFETCH_IDS)) {
-            let group = key_group.iter().zip(id_group);
-            group.clone().for_each(|(key, &(_, id))| view.prefetch_key(key, id));
-            for (key, &(_, id)) in group {
+            view.filter_keys(key_group, id_group, &mut blocks, &mut matches);
+            for ((key, &(_, id)), is_match) in key_group.iter().zip(id_group).zip(matches) {
+                if !is_match {
+                    values.push(SearchResult::Absent);
+                    continue;
+                }
                 let value = view.search_memory(key, id, 0, |filtered| {
                     searches.push(DiskSearch::new(values.len(), key, &filtered.run));
                 });

@@ -93,6 +93,7 @@ impl Descriptor {
     }
 
     /// Returns the position of `key` in the run's key range, as a fraction of 2^64.
+    #[inline]
     pub fn get_position(&self, key: &Key) -> u64 {
         if self.shard.is_some() { key.high << SHARD_BITS } else { key.high }
     }

@@ -39,6 +39,7 @@ impl FilteredRun {
     }
 
     /// Returns the words of the filter block of `key` that are in memory.
+    #[inline]
     pub fn get_filter_block(&self, key: &Key) -> &[Word] {
         let position = self.run.descriptor.get_position(key);
         self.filter.as_ref().map_or(&[], |filter| filter.get_block(position))
@@ -88,12 +89,18 @@ impl RunSet {
         id: u128,
     ) -> impl Iterator<Item = &'a FilteredRun> + use<'a> {
         let debtor = key.debtor;
-        let (root, shard) = match self.ranges.contains_id(debtor, id) {
-            true => (&self.root[..], &self.shards[key.get_shard()][..]),
-            false => Default::default(),
-        };
-        let runs = root.iter().chain(shard.iter().skip_while(|filtered| filtered.is_covered));
+        let runs = self.get_uncovered_runs(key, id).into_iter().flatten();
         runs.filter(move |filtered| filtered.run.summary.ranges.contains_id(debtor, id))
+    }
+
+    /// Like [`Self::get_candidates`] without testing each run's ranges: the root's runs, and the shard's.
+    #[inline]
+    pub fn get_uncovered_runs(&self, key: &Key, id: u128) -> [&[FilteredRun]; 2] {
+        if !self.ranges.contains_id(key.debtor, id) {
+            return Default::default();
+        }
+        let shard = &self.shards[key.get_shard()];
+        [&self.root, &shard[shard.iter().take_while(|filtered| filtered.is_covered).count()..]]
     }
 
     /// Returns the runs that the cold filter of the shard of `key` covers.

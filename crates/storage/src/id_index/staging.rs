@@ -33,6 +33,11 @@ impl StagedEntries {
         }
     }
 
+    fn reserve_entries(&mut self, added_count: usize) {
+        self.indexes.reserve(added_count, |index| self.entries[*index as usize].0.key.low);
+        self.entries.reserve_exact(added_count);
+    }
+
     #[inline]
     fn contains_key(&self, key: &Key) -> bool {
         self.indexes.find(key.low, |index| self.entries[*index as usize].0.key == *key).is_some()
@@ -53,6 +58,7 @@ impl IdIndex {
     ///
     /// `lookup` must come from a reader of this index, and may have any age: the entries that were
     /// inserted after it are searched here.
+    #[inline]
     pub fn stage_if_absent(
         &mut self,
         staged: &mut StagedEntries,
@@ -69,8 +75,10 @@ impl IdIndex {
 
     /// Adds `ids` to `staged`, with the values from `first_value` on. The caller knows that they are new.
     pub fn stage_new_ids(&self, staged: &mut StagedEntries, ids: &[(u16, u128)], first_value: u64) {
-        for (&(debtor, id), value) in ids.iter().zip(first_value..) {
-            staged.push_entry(Entry { key: self.reader.compute_key(debtor, id), value }, id);
+        let keys = self.reader.get_permutation().compute_keys(ids.iter().copied());
+        staged.reserve_entries(ids.len());
+        for ((key, &(_, id)), value) in keys.into_iter().zip(ids).zip(first_value..) {
+            staged.push_entry(Entry { key, value }, id);
         }
     }
 
@@ -90,8 +98,9 @@ impl IdIndex {
     }
 
     /// Hints that `lookup` is staged soon, so that cache misses overlap.
+    #[inline]
     pub fn prefetch_lookup(&self, lookup: &IdLookup) {
-        prefetch_line(self.view.active.get_first_slot(&lookup.key));
+        self.view.prefetch_key(&lookup.key);
     }
 
     /// Inserts `staged`. Since it was staged, the index must have received only the sets that

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
 
+use super::filter::{Word, matches_hash};
 use super::key::Key;
 use super::memtable::Memtable;
 use super::ranges::IdRanges;
@@ -39,11 +40,47 @@ pub(super) struct View {
 }
 
 impl View {
-    /// Starts loading the cache lines that [`Self::search_memory`] reads, so that misses overlap.
-    pub fn prefetch_key(&self, key: &Key, id: u128) {
+    /// Sets each item of `matches` to whether [`Self::search_memory`] may find its key or a candidate.
+    ///
+    /// Nearly all keys are absent. So this loads the lines of all first, and tests no run's ranges,
+    /// which never exclude a random ID. `blocks` is a buffer.
+    pub fn filter_keys<'a>(
+        &'a self,
+        keys: &[Key],
+        ids: &[(u16, u128)],
+        blocks: &mut Vec<(usize, &'a [Word])>,
+        matches: &mut [bool],
+    ) {
+        for (index, (key, &(_, id))) in keys.iter().zip(ids).enumerate() {
+            self.prefetch_key(key);
+            for runs in self.runs.get_uncovered_runs(key, id) {
+                for block in runs.iter().map(|filtered| filtered.get_filter_block(key)) {
+                    prefetch_index(block, 0);
+                    blocks.push((index, block));
+                }
+            }
+        }
+        for ((key, &(_, id)), is_match) in keys.iter().zip(ids).zip(&mut *matches) {
+            *is_match = self.search_unflushed(key, id).is_some();
+        }
+        for (index, block) in blocks.drain(..) {
+            matches[index] |= matches_hash(block, keys[index].low);
+        }
+    }
+
+    /// Starts loading the slots of `key` in the memtables that have not been flushed.
+    #[inline]
+    pub fn prefetch_key(&self, key: &Key) {
         prefetch_line(self.active.get_first_slot(key));
-        let runs = self.runs.get_candidates(key, id);
-        runs.filter_map(|run| run.get_filter_block(key).first()).for_each(prefetch_line);
+        if let Some(frozen) = self.frozen.back() {
+            prefetch_line(frozen.memtable.get_first_slot(key));
+        }
+    }
+
+    #[inline]
+    pub fn search_unflushed(&self, key: &Key, id: u128) -> Option<u64> {
+        let value = self.active.get_value(key, self.active_count);
+        value.or_else(|| search_memtables(&self.frozen, key, id))
     }
 
     /// Returns the value of `key` if a memtable has it. Otherwise calls `add_candidate` with each
@@ -55,12 +92,8 @@ impl View {
         first_flush: u64,
         add_candidate: impl FnMut(&'a FilteredRun),
     ) -> Option<u64> {
-        let value = self.active.get_value(key, self.active_count);
-        if let Some(value) = value.or_else(|| search_memtables(&self.frozen, key, id)) {
+        if let Some(value) = self.search_unflushed(key, id) {
             return Some(value);
-        }
-        if first_flush > self.runs.flushed_count {
-            return None;
         }
         let mut runs = (self.runs.get_candidates(key, id))
             .filter(|filtered| filtered.run.last_flush >= first_flush && filtered.matches_key(key))
@@ -77,10 +110,12 @@ impl View {
     }
 }
 
+#[inline]
 pub(super) fn prefetch_line<T>(value: &T) {
     prefetch_index(std::slice::from_ref(value), 0);
 }
 
+#[inline]
 fn search_memtables(memtables: &VecDeque<Arc<FrozenMemtable>>, key: &Key, id: u128) -> Option<u64> {
     let mut candidates =
         memtables.iter().filter(|frozen| frozen.ranges.contains_id(key.debtor, id));

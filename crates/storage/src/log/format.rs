@@ -118,9 +118,9 @@ impl Format {
         let name = get_format_name(log_name);
         match self.resizes.is_empty() {
             true => {
-                state_file::write_value(file_system, &name, 1, &(self.salt, self.segment_bytes))
+                state_file::write_with_copy(file_system, &name, 1, &(self.salt, self.segment_bytes))
             }
-            false => state_file::write_value(file_system, &name, FORMAT_VERSION, self),
+            false => state_file::write_with_copy(file_system, &name, FORMAT_VERSION, self),
         }
     }
 

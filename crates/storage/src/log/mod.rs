@@ -35,7 +35,7 @@ use self::watermark::Watermark;
 use self::writer::GroupWriter;
 pub use self::writer::SyncJob;
 use crate::error::IoContext;
-use crate::{FileSystem, Result, StorageError};
+use crate::{FileSystem, Result, Series, StorageError, state_file};
 
 /// A group's buffer doubles from this capacity. mimalloc aligns such sizes to a page, so a direct
 /// write needs no copy.
@@ -88,9 +88,7 @@ impl Log {
         check_segment_size(name, segment_bytes)?;
         let format =
             Format { salt: file_system.generate_salt(), segment_bytes, resizes: Arc::default() };
-        let format_name = get_format_name(name);
-        file_system.remove_file(&format_name).for_file(&format_name)?;
-        file_system.sync_directory().for_file(name)?;
+        state_file::remove_with_copy(&*file_system, &get_format_name(name))?;
         let watermark = Watermark::open(&*file_system, name, format.clone())?;
         let segments = Segments::new(file_system.clone(), name, format.clone());
         for segment in recovery::list_segments(&*file_system, name)? {
@@ -136,6 +134,30 @@ impl Log {
         }
     }
 
+    /// Opens a log whose replay from `replay_from` has found damage, in a new segment after all
+    /// others. It changes no earlier segment, so their intact records stay readable. The caller
+    /// must save [`Self::get_synced_position`] as its replay position.
+    pub fn open_new_segment(
+        file_system: Arc<dyn FileSystem>,
+        name: &str,
+        replay_from: LogPosition,
+    ) -> Result<Self> {
+        let format = Format::read_file(&*file_system, name)?;
+        let open_watermark = || Watermark::open(&*file_system, name, format.clone());
+        // The index of a missing last segment is not reused, because locations may refer to it.
+        let synced = open_watermark().and_then(|x| x.read_position()).ok().flatten();
+        let indexes = recovery::list_segments(&*file_system, name)?.into_iter();
+        let last_index =
+            indexes.fold(synced.unwrap_or_default().max(replay_from).segment, u32::max);
+        file_system.remove_file(&get_watermark_name(name)).for_file(name)?;
+        let (watermark, start) =
+            (open_watermark()?, LogPosition::from_segment_index(last_index + 1));
+        let mut log = Self::new(Segments::new(file_system, name, format), watermark, start)?;
+        log.append_frame(GROUP_START_TAG);
+        log.sync()?;
+        Ok(log)
+    }
+
     /// Removes the segments of the log `name` that end before `start`. A crash may leave any of
     /// them, so the caller must already have saved `start` as its replay position.
     pub fn remove_segments_before(
@@ -174,6 +196,14 @@ impl Log {
         Ok(self)
     }
 
+    /// Makes a sync that extends the file also write up to `byte_count` zeros after its group.
+    /// The next groups overwrite them, so their syncs commit no file system metadata. That doubles
+    /// the written bytes. [`LogReader::open`] must not run beside such a writer, because a group
+    /// that appears after the zeros that it has read looks like damage.
+    pub fn set_zero_fill_bytes(&mut self, byte_count: usize) {
+        self.writer.lock().zero_fill_bytes = byte_count;
+    }
+
     /// Starts a new segment if the last one exceeds the segment size, as after a resize, so that a
     /// log that no longer grows can seal it. No record may await a sync.
     pub fn end_oversized_segment(&mut self) -> Result<()> {
@@ -202,16 +232,17 @@ impl Log {
 
     /// Returns whether the log `name` owns the file `file_name`.
     pub fn owns_file(name: &str, file_name: &str) -> bool {
-        [get_format_name(name), get_watermark_name(name)].iter().any(|own| own == file_name)
+        Series::from_log_name(name).owns_format_file(file_name)
+            || get_watermark_name(name) == file_name
             || parse_segment_name(name, file_name).is_some()
     }
 
-    /// Returns the existing files of the log `name`. The first is the one whose absence makes the
-    /// log missing.
+    /// Returns the existing files of the log `name`. The first are the copy of the format file and
+    /// that file, whose absence makes the log missing.
     pub fn list_files(file_system: &dyn FileSystem, name: &str) -> Result<Vec<String>> {
         let mut files = file_system.list_files().for_file(name)?;
         files.retain(|file| Self::owns_file(name, file));
-        files.sort_by_key(|file| *file != get_format_name(name));
+        files.sort_by_key(|file| (!Series::is_format_name(file), *file == get_format_name(name)));
         Ok(files)
     }
 

@@ -179,37 +179,12 @@ impl LogReader {
     pub fn scan(
         &self,
         start: LogPosition,
-        visit: impl FnMut(LogLocation, &[u8]) -> ControlFlow<()>,
-    ) -> Result<LogPosition> {
-        self.scan_segments(start, |_| false, visit)
-    }
-
-    /// Reads all of `segment`, and returns an error that identifies its damage, if it has any. The
-    /// message changes with further damage, and not with further records.
-    pub fn describe_damage(&self, segment: u32) -> Result<Option<StorageError>> {
-        let end = self.get_synced_position();
-        let checksum = self.segments.open_scanner(segment)?.hash_invalid_groups(segment, end)?;
-        Ok(checksum.map(|checksum| {
-            let reason = format!("it has invalid records, whose checksum is {checksum:016x}");
-            StorageError::damaged(&self.segments.get_name(segment), reason)
-        }))
-    }
-
-    /// Like [`Self::scan`], without the segments whose index satisfies `is_skipped`.
-    pub fn scan_segments(
-        &self,
-        start: LogPosition,
-        is_skipped: impl Fn(u32) -> bool,
         mut visit: impl FnMut(LogLocation, &[u8]) -> ControlFlow<()>,
     ) -> Result<LogPosition> {
         let end = self.get_synced_position();
         let mut position = start;
         while position < end {
             let segment = position.segment;
-            if is_skipped(segment) {
-                position = LogPosition { segment: segment + 1, offset: 0 };
-                continue;
-            }
             let mut scanner = self.segments.open_scanner(segment)?;
             while position < end && position.segment == segment {
                 let group = scanner.read_group(position)?;

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use twox_hash::XxHash3_64;
-
 use super::format::{
     Format, GROUP_END_TAG, GROUP_START_TAG, HEADER_BYTES, LogLocation, LogPosition, MAX_GROUP_BYTES,
 };
@@ -30,8 +28,6 @@ pub(super) struct SegmentScanner {
     window_offset: usize,
     /// Bytes before this offset are no longer needed.
     retained_offset: usize,
-    /// Whether a page that the disk cannot read yields zeros instead of an error.
-    zeroes_unreadable_pages: bool,
 }
 
 impl SegmentScanner {
@@ -45,7 +41,6 @@ impl SegmentScanner {
             window: Vec::new(),
             window_offset: 0,
             retained_offset: 0,
-            zeroes_unreadable_pages: false,
         })
     }
 
@@ -73,43 +68,16 @@ impl SegmentScanner {
 
     /// Returns whether a group starts at any page boundary after `position`.
     pub fn has_group_after(&mut self, position: LogPosition) -> Result<bool> {
-        Ok(self.find_group_after(position)?.is_some())
-    }
-
-    /// Returns a checksum of the offsets and bytes of all invalid groups of `segment` before `end`,
-    /// or `None` if there is none.
-    pub fn hash_invalid_groups(mut self, segment: u32, end: LogPosition) -> Result<Option<u64>> {
-        self.zeroes_unreadable_pages = true;
-        let (mut position, mut checksum) = (LogPosition { segment, offset: 0 }, None);
-        while position < end && position.segment == segment {
-            if let Some(group) = self.read_group(position)? {
-                position = self.format.get_next_group(group.end_frame);
-                continue;
-            }
-            let next_group = self.find_group_after(position)?;
-            let end_offset = next_group.map_or(self.file_length, |next| next.offset as usize);
-            let mut seed = checksum.unwrap_or(0) ^ u64::from(position.offset);
-            for offset in (position.offset as usize..end_offset).step_by(PAGE_BYTES) {
-                let page = &mut [0; PAGE_BYTES][..PAGE_BYTES.min(end_offset - offset)];
-                read_readable_pages(&*self.file, &self.name, page, offset as u64)?;
-                seed = XxHash3_64::oneshot_with_seed(seed, page);
-            }
-            (position, checksum) = (next_group.unwrap_or(end), Some(seed));
-        }
-        Ok(checksum)
-    }
-
-    fn find_group_after(&mut self, position: LogPosition) -> Result<Option<LogPosition>> {
         let first_offset = (position.offset as usize + 1).next_multiple_of(PAGE_BYTES);
         for offset in (first_offset..self.file_length).step_by(PAGE_BYTES) {
             self.retained_offset = offset;
             let position = LogPosition { offset: offset as u32, ..position };
             let expected = self.format.encode_header(position, GROUP_START_TAG, &[]);
             if self.load_range(offset, HEADER_BYTES)? == Some(&expected) {
-                return Ok(Some(position));
+                return Ok(true);
             }
         }
-        Ok(None)
+        Ok(false)
     }
 
     /// Returns the tag and total length of the frame at `position`, if it is valid.
@@ -141,32 +109,8 @@ impl SegmentScanner {
             self.window.resize(window_end - self.window_offset, 0);
             let read_offset = (self.window_offset + loaded_bytes) as u64;
             let bytes = &mut self.window[loaded_bytes..];
-            match self.file.read_exact_at(bytes, read_offset) {
-                Err(_) if self.zeroes_unreadable_pages => {
-                    read_readable_pages(&*self.file, &self.name, bytes, read_offset)?
-                }
-                result => result.for_file(&self.name)?,
-            }
+            self.file.read_exact_at(bytes, read_offset).for_file(&self.name)?;
         }
         Ok(Some(&self.window[offset - self.window_offset..][..length]))
     }
-}
-
-/// Fills `bytes` from `offset`, with zeros for each page of `file` that the disk cannot read.
-fn read_readable_pages(
-    file: &dyn File,
-    name: &str,
-    bytes: &mut [u8],
-    mut offset: u64,
-) -> Result<()> {
-    let first_length = (offset.next_multiple_of(PAGE_BYTES as u64) - offset) as usize;
-    let (first, rest) = bytes.split_at_mut(first_length.min(bytes.len()));
-    for page in std::iter::once(first).chain(rest.chunks_mut(PAGE_BYTES)) {
-        match file.read_exact_at(page, offset).for_file(name) {
-            Err(error) if error.get_unreadable_file().is_some() => page.fill(0),
-            result => result?,
-        }
-        offset += page.len() as u64;
-    }
-    Ok(())
 }

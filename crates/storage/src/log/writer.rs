@@ -52,6 +52,10 @@ pub(super) struct GroupWriter {
     /// The segment of `next_group`, or `None` until its first write creates it.
     file: Option<Arc<dyn File>>,
     reserved_offset: u64,
+    /// See [`super::Log::set_zero_fill_bytes`].
+    pub zero_fill_bytes: usize,
+    /// The end of the zeros that were last written ahead in `file`.
+    filled_offset: u64,
     next_group: LogPosition,
 }
 
@@ -62,7 +66,17 @@ impl GroupWriter {
         next_group: LogPosition,
     ) -> Result<Self> {
         let file = (next_group.offset > 0).then(|| segments.open_segment(next_group.segment));
-        Ok(Self { file: file.transpose()?, segments, watermark, reserved_offset: 0, next_group })
+        let (file, (reserved_offset, zero_fill_bytes, filled_offset)) =
+            (file.transpose()?, Default::default());
+        Ok(Self {
+            segments,
+            watermark,
+            file,
+            reserved_offset,
+            zero_fill_bytes,
+            filled_offset,
+            next_group,
+        })
     }
 
     fn write_group(&mut self, pages: &[u8], end_frame: LogPosition) -> Result<()> {
@@ -75,8 +89,11 @@ impl GroupWriter {
             None => self.create_segment(&name).for_file(&name)?,
         };
         let offset = u64::from(self.next_group.offset);
-        self.reserve_space(&*file, offset + pages.len() as u64);
-        file.write_all_at(pages, offset).and_then(|()| file.sync_data()).for_file(&name)?;
+        let end_offset = offset + pages.len() as u64;
+        self.reserve_space(&*file, end_offset);
+        file.write_all_at(pages, offset).for_file(&name)?;
+        self.write_zeros_ahead(&*file, &name, end_offset)?;
+        file.sync_data().for_file(&name)?;
         self.watermark.write_position(end_frame)?;
         *self.segments.synced_position.lock() = end_frame;
         self.next_group = self.segments.format.get_next_group(end_frame);
@@ -87,8 +104,25 @@ impl GroupWriter {
     fn create_segment(&mut self, name: &str) -> std::io::Result<Arc<dyn File>> {
         let file = self.segments.file_system.create_file(name, Access::Direct)?;
         self.segments.file_system.sync_directory()?;
-        self.reserved_offset = 0;
+        (self.reserved_offset, self.filled_offset) = (0, 0);
         Ok(file)
+    }
+
+    /// Writes zeros after the group that ends at `end_offset`, once the earlier ones are used up.
+    /// They stay within the segment size, so a complete segment ends with a group.
+    fn write_zeros_ahead(&mut self, file: &dyn File, name: &str, end_offset: u64) -> Result<()> {
+        let segment_bytes = u64::from(self.segments.format.get_segment_bytes(self.next_group));
+        let length = self.zero_fill_bytes.min(segment_bytes.saturating_sub(end_offset) as usize);
+        let length = length / PAGE_BYTES * PAGE_BYTES;
+        if end_offset < self.filled_offset || length == 0 {
+            return Ok(());
+        }
+        self.filled_offset = end_offset + length as u64;
+        match file.write_all_at(&vec![0; length], end_offset).for_file(name) {
+            // A full disk is reported by the group that needs the space.
+            Err(StorageError::DiskFull { .. }) => Ok(()),
+            result => result,
+        }
     }
 
     fn reserve_space(&mut self, file: &dyn File, required_offset: u64) {

@@ -398,3 +398,25 @@ fn new_id_reads_one_page_at_many_times_the_capacity_of_the_filters() {
         );
     }
 }
+
+/// A new network's first checkpoint holds only the operator's IDs, which no member's ID probes.
+#[test]
+fn merge_with_an_unprobed_older_run_keeps_the_filter_of_random_ids() {
+    for older_count in [1, 40, 110] {
+        let config = IdIndexConfig { memtable_capacity: 1000, ..IdIndexConfig::default() };
+        let (mut index, _) =
+            IdIndex::open_with_config(MemoryFileSystem::new(0), "ids", config).unwrap();
+        (0..older_count).for_each(|id| assert!(index.insert_if_absent(4, id, 0).unwrap()));
+        save_checkpoint(&mut index);
+        // Jobs run between blocks, so a missing filter would cost every ID of a block a read.
+        for block_start in (0..40_000).step_by(500) {
+            for sequence in block_start..block_start + 500 {
+                assert!(index.insert_if_absent(3, get_random_id(sequence), sequence).unwrap());
+            }
+            index.take_job().map_or(Ok(()), Job::run).unwrap();
+            index.publish();
+        }
+        let read_count = index.get_statistics().page_read_count;
+        assert!(read_count < 20, "{read_count} reads after {older_count} older IDs");
+    }
+}

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pelham_faultfs::MemoryFileSystem;
-use pelham_storage::{IdIndex, IdIndexConfig, IdLookup, Result, StagedEntries};
+use pelham_storage::{
+    Access, FileSystem, IdIndex, IdIndexConfig, IdLookup, PAGE_BYTES, Result, StagedEntries,
+    StorageError,
+};
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -209,4 +212,60 @@ fn model_detects_an_ignored_fsync() {
         model.file_system.set_sync_ignored(true);
         model.run_steps(&create_checkpoint_steps(), seed);
     }
+}
+
+/// Returns a model whose shards have cold filters, with `step_count` further random steps.
+fn run_with_cold_filters(seed: u64, step_count: usize) -> Model {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    // With a seed of 2 modulo 3, `max_filter_bytes` is 2048.
+    let mut model = Model::new(20, 3 * seed + 2);
+    // Multiples of 3 draw random IDs, which probe every run.
+    let generate_insertion = |rng: &mut ChaCha8Rng| Step::Insert {
+        id_count: 200,
+        seed: 3 * u64::from(rng.random::<u32>()),
+    };
+    let mut steps = Vec::new();
+    for _ in 0..50 {
+        steps.extend([generate_insertion(&mut rng), Step::Checkpoint, Step::RunJob]);
+    }
+    for _ in 0..step_count {
+        let failure = Step::FailAfter { operation_count: rng.random_range(0..1500) };
+        steps.extend(rng.random_ratio(1, 4).then_some(failure));
+        steps.extend([generate_insertion(&mut rng), Step::Checkpoint, Step::RunJob]);
+    }
+    model.run_steps(&steps, seed);
+    model
+}
+
+#[test]
+fn cold_filters_match_a_map_under_failures_and_power_loss() {
+    (0..4).for_each(|seed| drop(run_with_cold_filters(seed, 60)));
+}
+
+#[test]
+fn corruption_of_a_cold_filter_never_hides_an_id() {
+    let Model { file_system, config, ids, .. } = run_with_cold_filters(1, 0);
+    let look_up_ids = || -> Result<()> {
+        let (index, _) = IdIndex::open_with_config(file_system.clone(), "ids", config)?;
+        let lookups = index.get_reader().look_up_ids(&ids)?;
+        assert!(lookups.iter().zip(0..).all(|(lookup, value)| lookup.get_value() == Some(value)));
+        Ok(())
+    };
+    // Only a cold filter is shorter than the three pages of a filter, entries and a summary.
+    let is_cold_filter = |name: &String| {
+        let file = file_system.open_file(name, Access::Direct).expect("open");
+        name.ends_with(".run") && file.get_length().expect("length") < 3 * PAGE_BYTES as u64
+    };
+    let names =
+        Vec::from_iter(file_system.list_files().unwrap().into_iter().filter(is_cold_filter));
+    assert!(names.len() >= 8, "only {} of 16 shards have a cold filter", names.len());
+    for name in names {
+        for offset in [9, PAGE_BYTES as u64 + 9] {
+            assert!(file_system.corrupt_byte(&name, offset));
+            let result = look_up_ids();
+            assert!(matches!(result, Err(StorageError::Damaged { .. })), "{name} at {offset}");
+            file_system.corrupt_byte(&name, offset);
+        }
+    }
+    look_up_ids().unwrap();
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use pelham_faultfs::MemoryFileSystem;
 use pelham_storage::{
-    Access, DiskFileSystem, FileSystem, Log, LogLocation, LogPosition, PAGE_BYTES, Result,
-    StorageError,
+    Access, DiskFileSystem, FileSystem, Log, LogLocation, LogPosition, LogReader, PAGE_BYTES,
+    Result, StorageError,
 };
 use proptest::prelude::*;
 use rand::{Rng, RngCore, SeedableRng};
@@ -110,12 +110,13 @@ fn write_until_failure(log: &mut Log, synced: &mut Vec<Record>, rng: &mut impl R
 }
 
 /// Checks that each restart yields the synced records, and the unsynced group whole or not at all.
-fn run_crash_cycles(faults: &[Fault], seed: u64, is_sync_ignored: bool) {
+fn run_crash_cycles(faults: &[Fault], seed: u64, zero_fill_bytes: usize, is_sync_ignored: bool) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (file_system, mut log) = create_log(seed);
     file_system.set_sync_ignored(is_sync_ignored);
     let mut synced = Vec::new();
     for &fault in faults {
+        log.set_zero_fill_bytes(zero_fill_bytes);
         inject_fault(&file_system, fault);
         let unsynced = write_until_failure(&mut log, &mut synced, &mut rng);
         let skipped_count = rng.random_range(0..=synced.len());
@@ -150,7 +151,16 @@ proptest! {
 
     #[test]
     fn synced_records_survive_crashes(faults in prop::collection::vec(generate_fault(), 1..7), seed: u64) {
-        run_crash_cycles(&faults, seed, false);
+        run_crash_cycles(&faults, seed, 0, false);
+    }
+
+    #[test]
+    fn synced_records_survive_crashes_with_zero_fill(
+        faults in prop::collection::vec(generate_fault(), 1..7),
+        seed: u64,
+        zero_fill_bytes in PAGE_BYTES..40_000,
+    ) {
+        run_crash_cycles(&faults, seed, zero_fill_bytes, false);
     }
 
     #[test]
@@ -180,7 +190,36 @@ proptest! {
 #[test]
 #[should_panic(expected = "lost records")]
 fn crash_cycles_detect_an_ignored_fsync() {
-    run_crash_cycles(&[Fault::FailAfter(29); 10], 0, true);
+    run_crash_cycles(&[Fault::FailAfter(29); 10], 0, 0, true);
+}
+
+#[test]
+fn zero_fill_extends_a_segment_in_steps_up_to_its_size() {
+    let (file_system, mut log) = create_log(0);
+    log.set_zero_fill_bytes(3 * PAGE_BYTES);
+    let file = file_system.open_file(FIRST_SEGMENT, Access::Buffered).unwrap();
+    let page_counts = [(); 7].map(|()| {
+        write_groups(&mut log, &[100]);
+        file.get_length().unwrap() as usize / PAGE_BYTES
+    });
+    assert_eq!(page_counts, [5, 5, 5, 8, 8, 8, 8]);
+}
+
+#[test]
+fn zero_fill_neither_fails_a_group_that_fits_nor_hides_damage() {
+    let (file_system, mut log) = create_log(0);
+    log.set_zero_fill_bytes(4 * PAGE_BYTES);
+    inject_fault(&file_system, Fault::FreeBytes(PAGE_BYTES as u64));
+    let mut expected = write_groups(&mut log, &[100]);
+    file_system.set_capacity(None);
+    expected.extend(write_groups(&mut log, &[100; 9]));
+    let mut records = Vec::new();
+    let visit = |location, payload: &[u8]| records.push((location, payload.to_vec()));
+    LogReader::open(file_system.clone(), "log", LogPosition::START, visit).unwrap();
+    assert_eq!(records, expected);
+    let last_segment = file_system.open_file("log.00000001.segment", Access::Buffered).unwrap();
+    last_segment.write_all_at(&[0; PAGE_BYTES], 2 * PAGE_BYTES as u64).unwrap();
+    assert_damaged(open_log(file_system, LogPosition::START));
 }
 
 #[test]

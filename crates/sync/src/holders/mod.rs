@@ -14,21 +14,27 @@ use pelham_flow::{
     PeerRanking, TokenBucket,
     config::{HOLDER_WRITE_RATE, RECONSTRUCTION_RATE, ReadTiming},
 };
+use pelham_storage::BoundedCache;
 use pelham_types::{
-    MemberSet, Network, ValidatorIndex,
+    BatchId, MemberSet, Network, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
 };
 use tokio::sync::{mpsc, oneshot};
 
 use self::connection::{Connection, QueuedRequest};
 use crate::{
-    clock::{get_time_us, wait_until},
+    clock::get_time_us,
     dialer::Dialer,
     downlink::{Downlink, RequestMeter},
 };
 
 /// The most requests that are queued for one peer, and the most that await its response.
 const MAX_REQUESTS_PER_PEER: usize = 128;
+
+/// Holds the ACKers of about 20 rounds' batches. A read of more would have to ask every holder anyway.
+const ACKER_CACHE_BYTES: usize = 400 << 10;
+/// The time beyond a round trip in which the requests that an announcement has caused arrive.
+const ANNOUNCEMENT_MARGIN_US: u64 = 5000;
 
 /// From this round trip on, live connections are opened ahead of their requests. Below it a handshake
 /// costs more CPU time than delay. See `journal/status-in-packet-headers.md`.
@@ -52,6 +58,8 @@ pub struct Holders {
     pub priority: Priority,
     pub ranking: Arc<Mutex<PeerRanking>>,
     write_bucket: Arc<Mutex<TokenBucket>>,
+    /// The validators that had ACKed each recent batch when it became available.
+    ackers: Mutex<BoundedCache<BatchId, MemberSet>>,
     /// The start of the last or the next request batch.
     request_batch_at_us: Mutex<u64>,
     /// Held by the read that reconstructs bundles after a mismatch.
@@ -86,6 +94,7 @@ impl Holders {
             queues: Mutex::new(vec![None; holder_count]),
             priority,
             ranking: Arc::new(Mutex::new(ranking)),
+            ackers: Mutex::new(BoundedCache::new(ACKER_CACHE_BYTES)),
             request_batch_at_us: Mutex::default(),
             write_bucket: Arc::new(Mutex::new(TokenBucket::new(HOLDER_WRITE_RATE))),
             probe_lock: tokio::sync::Mutex::default(),
@@ -108,20 +117,26 @@ impl Holders {
         indexes.filter(|&index| epoch.validator_set.get_validator(index).is_some()).collect()
     }
 
-    /// Waits for the next *request batch*: reads that start together, and so share their writes. It
-    /// starts a round trip after its first read arrives, or once the limit on writes allows it.
-    pub async fn wait_for_request_batch(&self) {
-        let round_trip_us = 1000 * self.get_network().genesis.timing.round_trip_ms;
-        let start_us = {
-            let (mut start_us, now_us) = (self.request_batch_at_us.lock(), get_time_us());
-            if *start_us <= now_us {
-                let write_count = HOLDER_WRITE_RATE.burst / 2;
-                let delay_us = self.write_bucket.lock().get_delay_us(now_us, write_count);
-                *start_us = now_us + delay_us.max(round_trip_us);
-            }
-            *start_us
-        };
-        wait_until(Some(start_us)).await;
+    pub fn record_ackers(&self, batches: &[(BatchId, MemberSet)]) {
+        let mut ackers = self.ackers.lock();
+        batches.iter().for_each(|&(id, members)| ackers.insert(id, members, 0));
+    }
+
+    pub fn find_ackers(&self, id: &BatchId) -> Option<MemberSet> {
+        self.ackers.lock().get(id)
+    }
+
+    /// Returns the start of the next *request batch*: reads that start together, and so share their
+    /// writes. A new one starts after a round trip, or once the limit on writes allows it.
+    pub fn schedule_request_batch(&self) -> u64 {
+        let (mut start_us, now_us) = (self.request_batch_at_us.lock(), get_time_us());
+        if *start_us <= now_us {
+            let round_trip_us = 1000 * self.get_network().genesis.timing.round_trip_ms;
+            let write_count = HOLDER_WRITE_RATE.burst / 2;
+            let delay_us = self.write_bucket.lock().get_delay_us(now_us, write_count);
+            *start_us = now_us + delay_us.max(round_trip_us + ANNOUNCEMENT_MARGIN_US);
+        }
+        *start_us
     }
 
     /// Stops using the slices of `holder`, which has sent data that contradicts a signed root.

@@ -44,6 +44,35 @@ async fn the_cost_of_a_read_follows_the_payload_and_not_its_bundle() {
     assert!((1024..4 * 2048).contains(&sent_bytes), "{sent_bytes}");
 }
 
+/// Makes the last validator believe that `ackers` have ACKed the batch of the first entry of height 1.
+fn record_ackers(cluster: &Cluster, ackers: std::ops::Range<usize>) -> &Node {
+    let reader = cluster.nodes.last().unwrap();
+    let (bundle, _) = reader.store.get_block(1).unwrap().unwrap().locate_payload(0).unwrap();
+    let ackers = ValidatorIndex::iter_range(ackers).collect();
+    reader.sync.record_ackers(&[(bundle.address.batch, ackers)]);
+    reader
+}
+
+#[tokio::test]
+async fn a_read_asks_only_the_ackers_of_a_withheld_batch() {
+    // No request becomes overdue.
+    let mut chain = build_chain(24, 1);
+    chain.keys.genesis.timing.round_trip_ms = 2000;
+    let cluster = Cluster::start(&chain, &Vec::from_iter(ValidatorIndex::iter_range(16..24))).await;
+    record_ackers(&cluster, 0..16).read_payloads(1, [0]).await.unwrap();
+    assert!(cluster.nodes[16..].iter().all(|node| node.connections.lock().is_empty()));
+}
+
+#[tokio::test]
+async fn a_read_asks_other_holders_if_the_ackers_fail() {
+    let chain = build_chain(24, 1);
+    for behavior in [Behavior::Silent, Behavior::Deleted, Behavior::Corrupt] {
+        let cluster = Cluster::start(&chain, &[]).await;
+        cluster.set_behavior(0..12, behavior);
+        record_ackers(&cluster, 0..14).check_block_payloads(&chain, 1).await;
+    }
+}
+
 #[tokio::test]
 async fn concurrent_reads_use_one_connection_to_each_holder() {
     let chain = build_chain(6, 20);

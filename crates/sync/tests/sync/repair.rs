@@ -83,10 +83,11 @@ async fn unrecoverable_batches_stop_counting_as_lost_once_every_possible_holder_
     assert_eq!(count_lost_heights(), 2);
 
     // A second holder gets its chunks back, as from a backup.
-    let batches = (1..=2).flat_map(|height| &chain.get_block(height).batches);
-    let repaired = (0..).zip(batches).map(|(sequence, (_, bundles))| {
+    let batches =
+        (1..=2).flat_map(|x| chain.get_block(x).batches.iter().map(move |batch| (x, batch)));
+    let repaired = (0..).zip(batches).map(|(sequence, (height, (_, bundles)))| {
         let chunks = bundles.iter().map(|x| Some(x.chunks.get_validator_chunk(ValidatorIndex(1))));
-        RepairedBatch { sequence, chunks: chunks.collect() }
+        RepairedBatch { height, sequence, chunks: chunks.collect() }
     });
     let repair = cluster.nodes[1].store.get_chunk_repair();
     repair.write_repaired_chunks(&Vec::from_iter(repaired)).unwrap();

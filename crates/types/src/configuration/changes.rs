@@ -84,8 +84,7 @@ pub enum OperationError {
     )]
     TooLarge { size_bytes: usize, max_bytes: usize },
     #[error(
-        "the day {first_date} after 1970-01-01 has ended, or would end before now or before it starts; \
-         choose a later first date"
+        "that business day has ended, or would end before now or before it starts; choose a later end"
     )]
     PastCutover { first_date: u32 },
     #[error("the directory would have two entries for {0:?} on one date")]
@@ -378,7 +377,7 @@ impl Configuration {
         account.name = name;
         replace_identifier(&mut account.bic, &mut account.former_bics, bic);
         replace_identifier(&mut account.clearing_id, &mut account.former_clearing_ids, clearing_id);
-        self.name_index = Default::default();
+        self.caches = Default::default();
         Ok(())
     }
 

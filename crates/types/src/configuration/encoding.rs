@@ -108,7 +108,7 @@ impl Configuration {
             encryption_keys: EncryptionKeys::new(),
             cutovers: Vec::new(),
             directory: Directory::default(),
-            name_index: Default::default(),
+            caches: Default::default(),
         })
     }
 }
@@ -134,7 +134,7 @@ impl BorshSerialize for Configuration {
             encryption_keys: _,
             cutovers: _,
             directory: _,
-            name_index: _,
+            caches: _,
         } = self;
         (network_name, height, currencies, members, operator_keys).serialize(writer)?;
         (operator_threshold, supervisor, timing, committee).serialize(writer)

@@ -4,6 +4,7 @@
 //! Accounts, currencies and keys are never deleted, so the newest configuration describes every
 //! earlier entry too.
 
+mod caches;
 mod calendar;
 mod certified;
 mod changes;
@@ -12,18 +13,20 @@ mod encoding;
 mod key_history;
 mod name_index;
 mod new_members;
+mod parts;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{Digest, hash_value, signature::PublicKey};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    caches::ConfigurationCaches,
     calendar::{Cutover, Turnover, derive_alert_id, derive_day_id},
     certified::CertifiedConfiguration,
     changes::{OperationContext, OperationError},
     directory::{Directory, DirectoryEntry},
     key_history::{KeyHistory, KeyRecord},
-    name_index::NameIndexCache,
+    parts::{ConfigurationDelta, ConfigurationParts, MAX_CONFIGURATION_PARTS, PartHash},
 };
 use crate::{
     AccountId, Administrators, ClientKeys, CommitteeState, Currency, CurrencyCode, EncryptionKeys,
@@ -70,9 +73,9 @@ pub struct Configuration {
     /// The indirect participants.
     #[serde(default, skip_serializing_if = "Directory::is_empty")]
     pub directory: Directory,
-    /// Speeds up the search for a member by name.
+    /// The index of names, and the parts of the encoding.
     #[serde(skip)]
-    pub name_index: NameIndexCache,
+    pub caches: ConfigurationCaches,
 }
 
 /// One member bank.
@@ -152,7 +155,7 @@ impl Configuration {
             encryption_keys: genesis.encryption_keys.clone(),
             cutovers: Vec::new(),
             directory: Directory::default(),
-            name_index: NameIndexCache::default(),
+            caches: ConfigurationCaches::default(),
         }
     }
 

@@ -1,14 +1,9 @@
 //! Finds a member by a BIC or a clearing id, in a time that does not grow with the accounts.
 
-use std::{collections::HashMap, fmt, sync::OnceLock};
+use std::collections::HashMap;
 
 use super::{Account, Configuration};
 use crate::AccountId;
-
-/// The index of names of a [`Configuration`], from its first use on. It is no part of the value: a
-/// clone starts without it. Whoever changes a name after a search must replace it by the default.
-#[derive(Default)]
-pub struct NameIndexCache(OnceLock<NameIndex>);
 
 /// Current and former identifiers in upper case. Of several accounts with one, the first counts.
 #[derive(Default)]
@@ -22,7 +17,7 @@ pub(crate) struct NameIndex {
 
 impl Configuration {
     pub(crate) fn get_name_index(&self) -> &NameIndex {
-        self.name_index.0.get_or_init(|| {
+        self.caches.name_index.get_or_init(|| {
             let mut index = NameIndex::default();
             self.iter_accounts().for_each(|(id, account)| index.add_account(id, account));
             index
@@ -31,9 +26,10 @@ impl Configuration {
 
     /// Appends `account`, and keeps the index.
     pub(super) fn push_account(&mut self, account: Account) {
-        if let Some(index) = self.name_index.0.get_mut() {
+        if let Some(index) = self.caches.name_index.get_mut() {
             index.add_account(AccountId(self.members.len() as u16), &account);
         }
+        self.caches.parts.take();
         self.members.push(account);
     }
 }
@@ -74,24 +70,4 @@ fn split_bic(bic: &str) -> (String, String) {
     let has_branch = bic.len() == 11 && bic.bytes().all(|byte| byte.is_ascii_alphanumeric());
     let (institution, branch) = if has_branch { bic.split_at(8) } else { (bic, "XXX") };
     (institution.to_ascii_uppercase(), branch.to_ascii_uppercase())
-}
-
-impl Clone for NameIndexCache {
-    fn clone(&self) -> Self {
-        Self::default()
-    }
-}
-
-impl PartialEq for NameIndexCache {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
-impl Eq for NameIndexCache {}
-
-impl fmt::Debug for NameIndexCache {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("..")
-    }
 }

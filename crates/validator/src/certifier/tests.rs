@@ -59,6 +59,23 @@ impl Fixture {
 }
 
 #[test]
+fn header_of_f_plus_one_distinct_peers_is_signed_only_after_a_finalize_vote() {
+    let mut certifier = Fixture::new().create_certifier();
+    for (sender, header) in [(SENDER, HEADER), (SENDER, HEADER), (ValidatorIndex(1), OTHER_HEADER)]
+    {
+        certifier.add_header(ROUND, sender, header);
+    }
+    assert!(!certifier.signing.has_header(HEADER.get_block_id()));
+    certifier.add_header(ROUND, ValidatorIndex(2), HEADER);
+    assert_eq!(certifier.take_messages(), []);
+    certifier.signing.add_finalize_vote(HEADER.get_block_id());
+    let messages = certifier.take_messages();
+    assert!(
+        matches!(&messages[..], [Message::HeaderShare(header, _, ShareKind::Early)] if **header == HEADER)
+    );
+}
+
+#[test]
 fn valid_partial_certificate_is_co_signed_only_after_a_finalize_vote() {
     let fixture = Fixture::new();
     let mut certifier = fixture.create_certifier();

@@ -18,6 +18,10 @@ const MAX_VOTED_BLOCKS: usize = 1024;
 /// An older finalized block belongs to a catch-up, and goes only to the batch log.
 const MAX_BLOCK_AGE_ROUNDS: u64 = 1024;
 
+/// Every step waits for this log's sync, which takes under half as long on a journaling file system
+/// if it does not extend the file. See `journal/zero-filled-vote-log.md`.
+const ZERO_FILL_BYTES: usize = 1 << 20;
+
 /// Proof that the vote log is durable and mirrored. A sync of another log cannot create it.
 pub(crate) struct VotesSynced {
     _synced: Synced,
@@ -51,12 +55,13 @@ pub(crate) struct VoteLog {
 impl VoteLog {
     pub fn new(
         setup: &ValidatorSetup,
-        log: Log,
+        mut log: Log,
         manifest: Manifest,
         positions: ReplayPositions,
         sequence: u64,
         store: Arc<Store>,
     ) -> Self {
+        log.set_zero_fill_bytes(ZERO_FILL_BYTES);
         let log_id = hash_value("pelham/log", &manifest.origin_salt);
         Self {
             log,

@@ -50,7 +50,7 @@ pub enum NetworkRestartError {
         "validator {validator} has not backfilled height {height}, and no other reported disk holds \
          it; find a disk or a backup that does, and start again with a new --incident and an empty \
          directory; if none exists, pass --accept-lost-history and have the other validators load a \
-         snapshot, as docs/operations.md describes"
+         snapshot, as docs/operations/recovery.md describes"
     )]
     MissingHistory { height: Height, validator: ValidatorIndex },
     #[error(
@@ -59,7 +59,7 @@ pub enum NetworkRestartError {
          {height}; restore the lost data, or find a disk or a backup that holds that height, and \
          start again with a new --incident and an empty directory; if none exists, pass \
          --accept-lost-history, which discards nothing, and have each validator that then stalls \
-         load a snapshot, as docs/operations.md describes"
+         load a snapshot, as docs/operations/recovery.md describes"
     )]
     LostHistory { height: Height, last_height: Height, validator: ValidatorIndex },
     #[error(

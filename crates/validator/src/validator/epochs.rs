@@ -88,7 +88,7 @@ impl Validator {
         self.peers = Peers::new(&network, self.own_index, self.peers.links);
         self.queries = Default::default();
         self.pace.enter_epoch();
-        self.tick.enter_epoch(bounds.validator_count);
+        self.step_interval.enter_epoch(bounds.validator_count);
         self.ready_height = self.ready_height.filter(|height| *height <= boundary.round);
         self.network = network;
         let messages = self.handover.enter_epoch(proof, &self.network, &self.peers, changed);

@@ -15,11 +15,8 @@ use crate::outbox::Outbox;
 /// One validator in this many starts after one summary delay, and the others after this many.
 /// A recipient needs only one summary, and each sender builds the partial certificates.
 const SENDER_DIVISOR: u32 = 3;
-/// The recipients of one sender in each interval.
+/// The recipients of one sender in each interval. All but one are recent voters, if any is awaited.
 const RECIPIENT_COUNT: usize = 4;
-/// All but one of them have voted within this many rounds, if any such peer is awaited. Most others
-/// are Byzantine or down.
-const RECENT_VOTE_ROUNDS: u64 = 64;
 /// The interval is at least this fraction of the time since the step, so a long stall costs little.
 const BACKOFF_DIVISOR: u64 = 32;
 
@@ -43,8 +40,7 @@ impl Validator {
     }
 
     fn choose_recipients(&mut self, awaited: MemberSet) -> MemberSet {
-        let first_round = self.consensus.get_round().saturating_sub(RECENT_VOTE_ROUNDS);
-        let voters = awaited.intersect(&self.peers.list_voters(first_round));
+        let voters = awaited.intersect(&self.peers.list_recent_voters(self.consensus.get_round()));
         let rng = &mut self.sampling_rng;
         let preferred =
             MemberSet::from_iter(voters.iter().choose_multiple(rng, RECIPIENT_COUNT - 1));

@@ -234,3 +234,18 @@ fn batch_log_that_lacks_an_acked_batch_causes_recovery() {
         assert_eq!(scenario.validator.get_status().phase, expected);
     }
 }
+
+#[test]
+fn unreadable_sector_in_any_file_of_the_logs_stops_no_start() {
+    let (mut scenario, _) = Scenario::create_with_ack();
+    let (intact, mut names) = (scenario.disk.take_snapshot(), scenario.disk.list_files().unwrap());
+    // A watermark is never synced, so the snapshot lacks its content.
+    names.retain(|name| !name.starts_with("store.") && !name.ends_with(".watermark"));
+    for name in names {
+        scenario.disk.restore_snapshot(&intact);
+        assert!(scenario.disk.fail_reads_at(&name, 0), "{name}");
+        scenario.reopen_validator();
+        let is_recovering = scenario.validator.get_status().phase == Phase::Recovering;
+        assert!(is_recovering || !name.ends_with(".segment"), "{name}");
+    }
+}

@@ -25,8 +25,7 @@ pub(crate) enum Division {
     /// At most f honest validators, and the partially cut ones, get the coalition's ACKs and READYs.
     /// If those proposed the batch too early, the others could not vote for their blocks.
     SelectiveAcks,
-    /// The same by one author at a time, each too rarely to be excluded from speculation. That batch has
-    /// too few honest holders, and its others earn trust.
+    /// The same by one author at a time, with a batch that has too few honest holders.
     RotatingAcks,
 }
 

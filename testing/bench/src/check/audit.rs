@@ -32,6 +32,8 @@ pub struct AuditSetup<'a> {
     pub has_connectors: bool,
     /// The height of each operation that the benchmark has applied.
     pub operation_heights: Vec<Height>,
+    /// The number of accounts after each height that has added some.
+    pub account_counts: Vec<(Height, usize)>,
 }
 
 /// Consumes every block from height 1, in order.
@@ -96,6 +98,11 @@ impl<'a> Audit<'a> {
         self.model.start_block(self.time_ms, self.time_ms > self.setup.earliest_expiry_ms);
         for (position, entry) in (0..).zip(entries) {
             self.check_entry(Cursor { height, position }, entry);
+        }
+        for (_, count) in
+            self.setup.account_counts.iter().filter(|(added_at, _)| *added_at == height)
+        {
+            self.model.extend_accounts(*count);
         }
         for error in self.model.finish_block(height) {
             self.add_violation(format!("at height {height}, {error}"));

@@ -56,6 +56,7 @@ pub struct Checker<'a> {
     /// The validators whose disks the fault script replaces.
     pub wiped: MemberSet,
     pub operation_heights: Vec<Height>,
+    pub account_counts: Vec<(Height, usize)>,
 }
 
 impl Checker<'_> {
@@ -258,6 +259,7 @@ impl Checker<'_> {
             network.genesis.currencies.iter().map(|currency| currency.code).collect();
         let mut audit = Audit::new(AuditSetup {
             operation_heights: self.operation_heights.clone(),
+            account_counts: self.account_counts.clone(),
             network_id: network.id,
             member_count: network.bounds.validator_count,
             honest_count: self.deployment.honest.len(),

@@ -20,7 +20,7 @@ use pelham_config::ValidatorConfig;
 use pelham_faultfs::VolatileFileSystem;
 use pelham_runtime::{HookContext, Hooks, RunOptions, run_validator};
 use pelham_storage::{DiskFileSystem, FileSystem};
-use pelham_types::{AccountId, ValidatorIndex, frame::Topic};
+use pelham_types::{ValidatorIndex, frame::Topic};
 use pelham_validator::{Input, Node, Now, Output, Priority, Status, Validator, ValidatorError};
 use serde::{Deserialize, Serialize};
 use signal_hook::{
@@ -105,12 +105,8 @@ pub fn run_child(config_file: &Path, behavior: &Behavior) -> Result<()> {
         let events =
             start_event_writer(&path).with_context(|| format!("cannot open {}", path.display()))?;
         add_wrapper(&mut hooks, move |node, context| {
-            Box::new(StageRecorder::new(
-                node,
-                events,
-                AccountId::from_genesis_validator(context.keys.index),
-                sample_interval,
-            ))
+            let (index, bounds) = (context.keys.index, context.network.bounds);
+            Box::new(StageRecorder::new(node, events, index, bounds, sample_interval))
         });
     }
     Ok(run_validator(config, RunOptions::default(), hooks)?)

@@ -5,7 +5,7 @@ use std::{io, os::fd::BorrowedFd, sync::Arc, thread, time::Instant};
 use pelham_storage::{Access, File, FileSystem};
 use pelham_types::ValidatorIndex;
 
-use crate::health::FsyncTable;
+use crate::{health::FsyncTable, stages::time_disk_access};
 
 /// A file system or a file of validator `index`.
 #[derive(Debug)]
@@ -18,8 +18,11 @@ pub struct Timed<T: ?Sized> {
 impl<T: ?Sized> Timed<T> {
     fn time_fsync(&self, sync: impl FnOnce(&T) -> io::Result<()>) -> io::Result<()> {
         let started_at = Instant::now();
-        let result = sync(&self.inner);
-        thread::sleep(self.table.get_delay(self.index));
+        let result = time_disk_access(|| {
+            let result = sync(&self.inner);
+            thread::sleep(self.table.get_delay(self.index));
+            result
+        });
         self.table.record_fsync(started_at.elapsed());
         result
     }
@@ -69,7 +72,7 @@ impl File for Timed<dyn File> {
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.inner.write_all_at(bytes, offset)
+        time_disk_access(|| self.inner.write_all_at(bytes, offset))
     }
 
     fn get_length(&self) -> io::Result<u64> {

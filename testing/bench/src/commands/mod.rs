@@ -1,6 +1,7 @@
 //! The subcommands.
 
 mod classify;
+mod long_run;
 mod main_job;
 mod node;
 mod prepare;
@@ -14,7 +15,12 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 
 use crate::{
-    child, leak::write_features, options::OutputOptions, record::Record, report::Report, scratch,
+    child,
+    leak::write_features,
+    options::OutputOptions,
+    record::Record,
+    report::{PhaseTables, Report},
+    scratch,
 };
 
 #[derive(clap::Subcommand)]
@@ -23,6 +29,8 @@ pub enum Command {
     Run(Box<run::Arguments>),
     /// Run 120 validators at peak load under the full attack, and print whether each promise held
     MainJob(main_job::Arguments),
+    /// Run an hour at peak load with kills, lost disks and an archive outage, and judge the trends
+    LongRun(long_run::Arguments),
     /// Create the keys and the genesis for one validator on each of several machines
     Prepare(prepare::Arguments),
     /// Run one machine's validator, its share of the load and its part of the attack
@@ -51,6 +59,7 @@ impl Command {
         match self {
             Self::Run(arguments) => return run::run_cluster(&arguments),
             Self::MainJob(arguments) => return main_job::run_main_job(arguments),
+            Self::LongRun(arguments) => return long_run::run_long_run(arguments),
             Self::Report(arguments) => return report::merge_results(&arguments),
             Self::Series(arguments) => return series::run_series(&arguments),
             Self::Table(arguments) => return table::print_table(&arguments),
@@ -70,6 +79,9 @@ impl Command {
 fn print_report(record: &Record, output: &OutputOptions) -> Result<ExitCode> {
     let report = Report::new(record);
     println!("{}", if output.json { serde_json::to_string(&report)? } else { report.to_string() });
+    if output.phases {
+        print!("{}", PhaseTables(&report));
+    }
     if let Some(path) = &output.features {
         let log = record.rounds.as_ref().filter(|log| log.has_capture);
         write_features(path, log.context("--features needs a run with --capture")?)?;

@@ -16,7 +16,7 @@ use crate::{
     options::Scenario,
     scratch::{ScratchDirectory, copy_directory},
     session::{Timeline, run_session},
-    system::get_unix_us,
+    system::{get_unix_us, prefault_memory},
 };
 
 pub const RESULT_EXTENSION: &str = "result";
@@ -67,6 +67,9 @@ pub fn run_node(arguments: &Arguments) -> Result<()> {
         arguments.start_at
     );
     fs::create_dir_all(results).with_context(|| format!("cannot create {}", results.display()))?;
+    if let Some(size_mib) = scenario.tuning.prefault_mib {
+        prefault_memory(usize::from(size_mib) << 20)?;
+    }
     let _log_writer = start_logging(LogFormat::Text);
     let scratch = ScratchDirectory::create(scenario.directory.as_deref())?;
     let directory = scratch.get_cluster_path();

@@ -14,7 +14,7 @@ use crate::{
     record::Record,
     scratch::ScratchDirectory,
     session::{Timeline, run_session},
-    system::enter_network_namespace,
+    system::{enter_network_namespace, prefault_memory},
 };
 
 const BASE_PORT: u16 = 7400;
@@ -23,7 +23,7 @@ const BASE_PORT: u16 = 7400;
 pub struct Arguments {
     /// The number of validators
     #[arg(long, value_name = "COUNT", default_value_t = 6)]
-    validators: usize,
+    pub validators: usize,
     /// The longest wait for receipts after the load and the faults, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     drain_timeout: u32,
@@ -34,7 +34,7 @@ pub struct Arguments {
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(1..=5000))]
     link_delay_ms: Option<u32>,
     #[command(flatten)]
-    scenario: Scenario,
+    pub scenario: Scenario,
     #[command(flatten)]
     output: OutputOptions,
 }
@@ -52,6 +52,10 @@ pub fn record_run(arguments: &Arguments) -> Result<Record> {
         let build_host = |index| format!("127.0.{}.{}", 1 + index / 250, 1 + index % 250);
         let hosts = (0..arguments.validators).map(build_host).collect();
         options.addresses = Addresses::Hosts { hosts, base_port: BASE_PORT };
+    }
+    if let Some(size_mib) = arguments.scenario.tuning.prefault_mib {
+        eprintln!("prefaulting memory");
+        prefault_memory(arguments.validators * (usize::from(size_mib) << 20))?;
     }
     let _log_writer = start_logging(LogFormat::Text);
     let scratch = ScratchDirectory::create(arguments.scenario.directory.as_deref())?;

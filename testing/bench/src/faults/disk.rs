@@ -1,4 +1,4 @@
-//! Changes to the data directory of a validator that is not running.
+//! Changes to the data directory of a validator that is not running, and to its archive.
 
 use std::{
     fs::{self, File},
@@ -7,6 +7,7 @@ use std::{
     path::Path,
 };
 
+use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use pelham_execution::LOG_NAME;
 
 use crate::scratch::copy_directory;
@@ -14,6 +15,19 @@ use crate::scratch::copy_directory;
 pub fn wipe_disk(data_directory: &Path) -> io::Result<()> {
     fs::remove_dir_all(data_directory)?;
     fs::create_dir(data_directory)
+}
+
+/// During an outage a regular file takes the place of the archive's directory. The exchange is atomic,
+/// so the validator never finds the path free.
+pub fn switch_archive(directory: &Path, is_available: bool) -> io::Result<()> {
+    if fs::metadata(directory)?.is_dir() == is_available {
+        return Ok(());
+    }
+    let spare = directory.with_extension("outage");
+    if !is_available {
+        File::create(&spare)?;
+    }
+    Ok(renameat2(AT_FDCWD, directory, AT_FDCWD, &spare, RenameFlags::RENAME_EXCHANGE)?)
 }
 
 pub fn save_snapshot(data_directory: &Path) -> io::Result<()> {

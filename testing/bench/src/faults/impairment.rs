@@ -1,4 +1,4 @@
-//! A slow CPU, disk or network, on one needed machine or on all. It does not count toward k.
+//! A slow CPU, disk or network, on some needed machines or on all. It does not count toward k.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering},
@@ -22,7 +22,7 @@ const THROTTLE_PERIOD_US: u64 = 20_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ImpairmentOptions {
-    /// Stop one needed validator for this share of every 20 ms
+    /// Stop each impaired validator for this share of every 20 ms
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u64).range(1..100))]
     pub impair_cpu_percent: Option<u64>,
     /// Add this time to each of its fsyncs
@@ -31,8 +31,11 @@ pub struct ImpairmentOptions {
     /// Add this delay to every packet that its machine receives
     #[arg(long, value_name = "MS")]
     pub impair_delay_ms: Option<u32>,
+    /// The number of honest validators to impair, all of which a full attack needs
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub impair_count: u16,
     /// Impair all validators instead
-    #[arg(long)]
+    #[arg(long, conflicts_with = "impair_count")]
     pub impair_all: bool,
     /// When the impairment starts, from the start of the load
     #[arg(long, value_name = "MS", default_value_t = 0)]
@@ -49,20 +52,25 @@ impl ImpairmentOptions {
             "--impair-until-ms must exceed --impair-from-ms"
         );
         ensure!(
-            self.is_enabled() || !(self.impair_all || self.impair_until_ms.is_some()),
+            self.is_enabled()
+                || !(self.impair_all || self.impair_count > 1 || self.impair_until_ms.is_some()),
             "an impairment needs --impair-cpu-percent, --impair-fsync-ms or --impair-delay-ms"
         );
         Ok(())
     }
 
-    /// The one needed validator is the second highest honest index: attackers with fixed victims
-    /// spare it, and it does not replay the ledger.
+    /// The subjects are the highest honest indexes but the last, which replays the ledger. Attackers
+    /// with fixed victims spare them.
     pub fn collect_subjects(&self, deployment: &Deployment) -> MemberSet {
         match (self.is_enabled(), self.impair_all) {
             (false, _) => MemberSet::default(),
             (true, true) => deployment.get_network().bounds.iter_members().collect(),
             (true, false) => {
-                MemberSet::from_iter([ValidatorIndex::from_position(deployment.honest.len() - 2)])
+                let positions = (0..deployment.honest.len() - 1).rev();
+                positions
+                    .take(self.impair_count.into())
+                    .map(ValidatorIndex::from_position)
+                    .collect()
             }
         }
     }

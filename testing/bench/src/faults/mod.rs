@@ -118,7 +118,16 @@ impl<'a> FaultRunner<'a> {
             Action::Snapshot => self.save_snapshots(validators),
             Action::FullDisk => self.impair_validators(validators, Signal::USR1),
             Action::Skew => self.impair_validators(validators, Signal::USR2),
+            Action::ArchiveOutage => self.switch_archives(validators, false),
+            Action::ArchiveRecovery => self.switch_archives(validators, true),
         }
+    }
+
+    fn switch_archives(&self, validators: MemberSet, is_available: bool) -> Result<()> {
+        validators.intersect(&self.deployment.local).iter().try_for_each(|index| {
+            disk::switch_archive(&self.deployment.get_archive_directory(index), is_available)
+                .context("the validator has no archive; pass --max-hot-bytes")
+        })
     }
 
     /// Adds `validators` to the selected sets, or removes them.

@@ -38,6 +38,10 @@ pub enum Action {
     FullDisk,
     /// Shifts the wall clock by 10 s, until the next start.
     Skew,
+    /// Makes every access to the archive fail.
+    ArchiveOutage,
+    /// Ends that outage.
+    ArchiveRecovery,
 }
 
 #[derive(Deserialize)]

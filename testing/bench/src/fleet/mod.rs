@@ -16,8 +16,11 @@ use crate::{
     child::Behavior,
     deployment::Deployment,
     scratch::build_own_command,
-    system::{Firewall, Scope, Usage},
+    system::{Firewall, Scope, Usage, get_unix_us},
 };
+
+/// Enough for the first minute of an attacker that moves every millisecond.
+const MAX_SILENCE_CHANGES: usize = 100_000;
 
 struct LocalValidator {
     behavior: Behavior,
@@ -34,6 +37,8 @@ pub struct Fleet {
     state: FleetState,
     stopped: MemberSet,
     max_silenced_count: usize,
+    /// Each Unix time at which the silenced or throttled local validators changed, and the new ones.
+    silence_changes: Vec<(u64, MemberSet)>,
     /// Why honest validators exited without being killed or given a full disk.
     crashes: Vec<String>,
     /// The processes of a committee change that `validators` does not hold.
@@ -61,6 +66,7 @@ impl Fleet {
             state,
             stopped,
             max_silenced_count,
+            silence_changes: Vec::new(),
             crashes,
             other_processes,
         };
@@ -94,8 +100,25 @@ impl Fleet {
         self.start_processes()?;
         self.send_signal(stopped.subtract(&self.stopped), Signal::STOP);
         self.stopped = stopped;
-        self.max_silenced_count = self.max_silenced_count.max(self.state.collect_silenced().len());
+        self.record_silenced();
         Ok(())
+    }
+
+    fn record_silenced(&mut self) {
+        let silenced = self.state.collect_silenced();
+        self.max_silenced_count = self.max_silenced_count.max(silenced.len());
+        let local = silenced.unite(&self.state.throttled).intersect(&self.deployment.local);
+        if self.silence_changes.len() < MAX_SILENCE_CHANGES
+            && self.silence_changes.last().is_none_or(|(_, previous)| *previous != local)
+        {
+            self.silence_changes.push((get_unix_us(), local));
+        }
+    }
+
+    /// Returns the changes of the silenced local validators, with times from the Unix time `start_us`.
+    pub fn list_silence_changes(&self, start_us: u64) -> Vec<(u64, MemberSet)> {
+        let changes = self.silence_changes.iter();
+        changes.map(|(unix_us, silenced)| (unix_us.saturating_sub(start_us), *silenced)).collect()
     }
 
     /// Sends `signal` to those of `indexes` that run on this machine.

@@ -47,18 +47,22 @@ impl<const DIGITS: u8> Default for Latencies<DIGITS> {
 impl<const DIGITS: u8> BorshSerialize for Latencies<DIGITS> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let narrow = |value: u64| u32::try_from(value).unwrap_or(u32::MAX);
-        let buckets: Vec<_> = (self.0.iter_recorded())
-            .map(|bucket| (narrow(bucket.value_iterated_to()), narrow(bucket.count_at_value())))
-            .collect();
+        // Differences between consecutive values compress better than the values.
+        let mut previous = 0;
+        let buckets = Vec::from_iter(self.0.iter_recorded().map(|bucket| {
+            let value = narrow(bucket.value_iterated_to());
+            (value - std::mem::replace(&mut previous, value), narrow(bucket.count_at_value()))
+        }));
         buckets.serialize(writer)
     }
 }
 
 impl<const DIGITS: u8> BorshDeserialize for Latencies<DIGITS> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut latencies = Self::default();
-        for (value, count) in Vec::<(u32, u32)>::deserialize_reader(reader)? {
-            latencies.0.record_n(value.into(), count.into()).map_err(io::Error::other)?;
+        let (mut latencies, mut value) = (Self::default(), 0);
+        for (difference, count) in Vec::<(u32, u32)>::deserialize_reader(reader)? {
+            value += u64::from(difference);
+            latencies.0.record_n(value, count.into()).map_err(io::Error::other)?;
         }
         Ok(latencies)
     }

@@ -243,6 +243,9 @@ mod tests {
             random_ids: false,
             single_debtor: false,
             two_phase: false,
+            accounts: None,
+            currencies: None,
+            business_days: false,
             repeat_rate: 0,
             repeat_from: None,
         };

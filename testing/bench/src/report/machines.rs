@@ -1,4 +1,4 @@
-//! The health of the machines, and the rule for void runs that `docs/bench.md` states.
+//! The health of the machines, and the rule for void runs that `docs/internals/bench.md` states.
 
 use pelham_types::ValidatorIndex;
 use serde::Serialize;
@@ -12,6 +12,8 @@ use crate::{
 const VOID_STEAL_PERCENT: u64 = 60;
 const STEAL_WINDOW_SECONDS: usize = 5;
 const VOID_GAP_US: u32 = 1_000_000;
+/// A transfer waits for five fsyncs in sequence, so five of this length take a quarter of its 2 s.
+pub const SLOW_FSYNC_MS: u32 = 100;
 
 /// One machine, named by its first validator.
 #[derive(Debug, Serialize)]
@@ -38,6 +40,18 @@ pub struct WorstHealth {
     pub max_fsync_machine: Option<ValidatorIndex>,
 }
 
+/// The seconds in which the median fsync of one machine took at least [`SLOW_FSYNC_MS`].
+#[derive(Debug, PartialEq, Serialize)]
+pub struct SlowDiskReport {
+    pub machine: ValidatorIndex,
+    pub second_count: usize,
+    pub first_second: usize,
+    /// The machine's mean disk writes in those seconds.
+    pub bytes_per_second: u64,
+    /// Its highest disk writes in an earlier second, or 0.
+    pub earlier_peak_bytes_per_second: u64,
+}
+
 #[derive(Debug, Serialize)]
 pub struct HealthReport {
     #[serde(flatten)]
@@ -45,6 +59,8 @@ pub struct HealthReport {
     /// The largest values of the machines that the attacker's schedule can silence.
     pub move_delay_p99_ms: f64,
     pub clock_error_ms: Option<f64>,
+    /// The honest machine with the most seconds of slow fsyncs, if one had any.
+    pub slow_disk: Option<SlowDiskReport>,
     pub by_machine: Vec<MachineReport>,
 }
 
@@ -65,8 +81,30 @@ impl HealthReport {
                 .map(|machine| machine.move_delay_p99_ms)
                 .fold(0.0, f64::max),
             clock_error_ms: scheduled.filter_map(|machine| machine.clock_error_ms).reduce(f64::max),
+            slow_disk: (record.machines.iter())
+                .filter(|(index, _)| record.setup.is_honest(**index))
+                .filter_map(|(index, health)| SlowDiskReport::new(*index, &health.samples))
+                .max_by_key(|report| report.second_count),
             by_machine,
         }
+    }
+}
+
+impl SlowDiskReport {
+    fn new(machine: ValidatorIndex, samples: &[HealthSample]) -> Option<Self> {
+        let is_slow = |sample: &HealthSample| sample.median_fsync_us >= 1000 * SLOW_FSYNC_MS;
+        let get_bytes = |sample: &HealthSample| sample.disk_written_bytes;
+        let first_second = samples.iter().position(is_slow)?;
+        let slow_samples = samples.iter().filter(|sample| is_slow(sample));
+        let second_count = slow_samples.clone().count();
+        let earlier_peak = samples[..first_second].iter().map(get_bytes).max();
+        Some(Self {
+            machine,
+            second_count,
+            first_second,
+            bytes_per_second: slow_samples.map(get_bytes).sum::<u64>() / second_count as u64,
+            earlier_peak_bytes_per_second: earlier_peak.unwrap_or(0),
+        })
     }
 }
 
@@ -174,6 +212,28 @@ fn convert_to_ms(time_us: u32) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn slow_disk_report_separates_the_seconds_with_slow_fsyncs_from_earlier_ones() {
+        let samples = [(10, 500), (99, 1100), (100, 450), (90, 1500), (1200, 350)].map(
+            |(fsync_ms, disk_written_bytes)| HealthSample {
+                max_fsync_us: 5_000_000,
+                median_fsync_us: 1000 * fsync_ms,
+                disk_written_bytes,
+                ..HealthSample::default()
+            },
+        );
+        let machine = ValidatorIndex(3);
+        let expected = SlowDiskReport {
+            machine,
+            second_count: 2,
+            first_second: 2,
+            bytes_per_second: 400,
+            earlier_peak_bytes_per_second: 1100,
+        };
+        assert_eq!(SlowDiskReport::new(machine, &samples), Some(expected));
+        assert_eq!(SlowDiskReport::new(machine, &samples[..2]), None);
+    }
 
     #[test]
     fn each_condition_voids_a_run_exactly_from_its_limit() {

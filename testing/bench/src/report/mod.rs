@@ -1,7 +1,8 @@
-//! The report of a run. `docs/bench.md` describes its JSON form.
+//! The report of a run. `docs/internals/bench.md` describes its JSON form.
 
 mod honest_members;
 mod machines;
+mod phases;
 mod reads;
 mod recovery;
 mod resources;
@@ -14,15 +15,16 @@ use std::collections::BTreeMap;
 use pelham_types::{AccountId, CurrencyCode, ValidatorIndex};
 use serde::Serialize;
 
-pub use self::table::format_table;
 use self::{
     honest_members::HonestMemberReport,
     machines::{HealthReport, WorstHealth, list_void_reasons},
+    phases::PhaseReport,
     reads::ReadReport,
     recovery::RecoveryReport,
     resources::ResourceReport,
     stages::StageReport,
 };
+pub use self::{phases::PhaseTables, table::format_table};
 use crate::{
     faults::Restart,
     leak::{AttackerReport, score_attacker},
@@ -44,6 +46,7 @@ pub struct Report {
     pub final_latency_ms: LatencyReport,
     pub unfinished_count: u64,
     pub stages: Option<StageReport>,
+    pub phases: Option<PhaseReport>,
     pub admission: AdmissionReport,
     pub retries: Option<RetryReport>,
     pub small_members: SmallMemberReport,
@@ -169,6 +172,7 @@ impl Report {
             }),
             unfinished_count: load.unfinished_count,
             stages: StageReport::new(&record.stages),
+            phases: PhaseReport::new(record),
             admission: AdmissionReport::new(load),
             retries: RetryReport::new(load),
             small_members: SmallMemberReport::new(load),

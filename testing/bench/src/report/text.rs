@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     AdmissionReport, FloodReport, LatencyReport, Report, SmallMemberReport,
-    machines::HealthReport,
+    machines::{HealthReport, SLOW_FSYNC_MS, SlowDiskReport},
     reads::DeliveryReport,
     recovery::RecoveryReport,
     resources::{CpuReport, FrameThreadReport, ResourceReport},
@@ -79,6 +79,7 @@ impl Display for Report {
         self.attacker.iter().try_for_each(|attacker| attacker.fmt(out))?;
         self.resources.fmt(out)?;
         self.health.fmt(out)?;
+        self.health.slow_disk.iter().try_for_each(|slow_disk| slow_disk.fmt(out))?;
         self.recovery.iter().try_for_each(|recovery| recovery.fmt(out))?;
         self.void_reasons.iter().try_for_each(|reason| writeln!(out, "VOID        {reason}"))?;
         writeln!(out, "checks      {}", join_pairs(&self.checks.counters))?;
@@ -142,6 +143,20 @@ impl Display for FloodReport {
             out,
             "flood       {}; reported apart: {submitted_count} transfers, {unanswered_count} unanswered, p99 {p99_ms} ms",
             join_pairs(counters)
+        )
+    }
+}
+
+impl Display for SlowDiskReport {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            out,
+            "slow disk   machine {} had a median fsync over {SLOW_FSYNC_MS} ms in {} s of the load, from second {}; it wrote {} MB/s in those, and up to {} MB/s before",
+            self.machine,
+            self.second_count,
+            self.first_second,
+            self.bytes_per_second / 1_000_000,
+            self.earlier_peak_bytes_per_second / 1_000_000
         )
     }
 }

@@ -1,5 +1,6 @@
 //! One machine's part of a run: start, fund, load and attack, drain, check, stop.
 
+mod accounts;
 mod committee;
 mod meter;
 mod payload_loss;
@@ -41,7 +42,7 @@ use crate::{
     options::{Interface, Scenario},
     probe::listen_for_events,
     record::{Record, Resources, RunSetup},
-    stages::{self, StageSummary},
+    stages::{self, EventSource, Sampling, StageSummary},
     statistics::Counters,
     system::{Filter, Firewall, get_local_unix_us, get_time_until, get_unix_us},
     trends::Sampler,
@@ -162,8 +163,8 @@ impl Session<'_> {
             Load::new(self.workload.clone(), &self.clients, self.scenario.load.shed),
             get_unix_us() / 1000,
         );
-        let mut operation_heights = Vec::new();
-        let start_us = self.prepare_cluster(&mut operation_heights)?;
+        let (mut operation_heights, mut account_counts) = (Vec::new(), Vec::new());
+        let start_us = self.prepare_cluster(&mut operation_heights, &mut account_counts)?;
         let Measurement {
             answers,
             drained_at_us,
@@ -188,6 +189,7 @@ impl Session<'_> {
             answers: &answers,
             earliest_submission_ms: launched_at_ms,
             operation_heights,
+            account_counts,
             wiped: self.script.collect_subjects(&[Action::Wipe]),
         };
         let mut findings = self.check_ledger(&checker)?;
@@ -227,8 +229,13 @@ impl Session<'_> {
     }
 
     /// Waits for the validators, funds the members, and returns the start time of the load.
-    /// Adds the height of each operation that it applies to `operation_heights`.
-    fn prepare_cluster(&self, operation_heights: &mut Vec<Height>) -> Result<u64> {
+    /// Adds the height of each operation that it applies to `operation_heights`, and each new number
+    /// of accounts to `account_counts`.
+    fn prepare_cluster(
+        &self,
+        operation_heights: &mut Vec<Height>,
+        account_counts: &mut Vec<(Height, usize)>,
+    ) -> Result<u64> {
         let Deployment { cluster, opening_balances, honest, local, .. } = &*self.deployment;
         let get_timeout = |default| self.timeline.start_us.map_or(default, get_time_until);
         if self.deployment.is_auditor() {
@@ -245,16 +252,22 @@ impl Session<'_> {
                 })
                 .collect();
             self.runtime.block_on(cluster.fund_accounts(&fundings))?;
+            let accounts = accounts::prepare_accounts(&self.scenario.load.shape, &self.deployment);
+            *account_counts = self.runtime.block_on(accounts)?;
+            operation_heights.extend(account_counts.iter().map(|(height, _)| *height));
             if self.scenario.flood.rate_limits {
                 let limits = setup::set_rate_limits(self.scenario, &self.deployment);
                 operation_heights.extend(self.runtime.block_on(limits)?);
             }
         }
         let debtors = self.workload.list_debtors();
+        let account_count = self.scenario.load.shape.accounts.unwrap_or(0).into();
         let timeout =
             get_timeout(CONNECT_TIMEOUT).saturating_sub(Duration::from_micros(START_DELAY_US));
-        let connections =
-            tokio::time::timeout(timeout, self.clients.wait_until_connected(&debtors));
+        let connections = tokio::time::timeout(
+            timeout,
+            self.clients.wait_until_connected(&debtors, account_count),
+        );
         if self.runtime.block_on(connections).is_err() {
             eprintln!("warning: the load starts although a client has no gateway yet");
         }
@@ -438,9 +451,20 @@ impl Session<'_> {
         drained_at_us: u64,
     ) -> StageSummary {
         thread::sleep(get_time_until(drained_at_us + stages::WRITE_DELAY_US));
-        let local_start_us = start_us + get_local_unix_us() - get_unix_us();
-        let debtors = self.deployment.local.subtract(&self.flood.excluded_banks);
-        StageSummary::new(self.directory, local_start_us, debtors, &self.workload, answers)
+        let Deployment { local, honest, addresses, .. } = &*self.deployment;
+        let source = EventSource {
+            directory: self.directory,
+            start_us: start_us + get_local_unix_us() - get_unix_us(),
+            sampling: Sampling {
+                transfer_interval: stages::compute_sample_interval(self.scenario.load.shape.rate),
+                validator_count: addresses.len(),
+            },
+            local: *local,
+            honest: *honest,
+            debtors: honest.subtract(&self.flood.excluded_banks),
+            silence_changes: self.fleet.lock().list_silence_changes(start_us),
+        };
+        StageSummary::new(&source, &self.workload, answers)
     }
 
     /// Keeps the local validator running for the other machines' checks.
@@ -479,6 +503,7 @@ impl Session<'_> {
             network_id: network.id,
             start_us,
             validator_count: network.bounds.validator_count,
+            quorum: network.bounds.quorum,
             byzantine_count: self.scenario.attack.byzantine,
             silenced_count: self.deployment.silenced_count,
             flooding_banks: self.flood.excluded_banks,
@@ -498,7 +523,7 @@ impl Session<'_> {
     }
 }
 
-/// What `docs/operations.md` sets for a client on its validator's machine. If that machine is
+/// What `docs/operations/validator.md` sets for a client on its validator's machine. If that machine is
 /// saturated, a slower validator makes rounds longer and cheaper, but a slower client falls behind.
 const CLIENT_NICENESS: i32 = -10;
 
@@ -506,7 +531,7 @@ fn build_runtime(scenario: &Scenario, deployment: &Deployment) -> Result<Runtime
     let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
     // `pelham connector` has a thread for each core.
     let has_own_machine = deployment.local.len() == 1;
-    let uses_all_cores = has_own_machine || scenario.load.interface == Interface::Iso20022;
+    let uses_all_cores = has_own_machine || scenario.load.interface != Interface::Library;
     let default_count = if uses_all_cores { core_count } else { core_count.div_ceil(4) };
     let thread_count = scenario.tuning.client_threads.map_or(default_count, usize::from);
     // A Byzantine validator that generates junk would starve its bank's client, which stays honest.

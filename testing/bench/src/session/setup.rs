@@ -16,10 +16,13 @@ use crate::{
     load::MIN_MESSAGE_BYTES,
     options::{AttackerKind, Interface, Scenario, SilenceMethod},
     probe::ProbeRole,
-    stages::{MAX_SAMPLE_RATE, get_event_file},
+    stages::{compute_sample_interval, get_event_file},
     system::Firewall,
     workload::{GeneratedLoad, Shard, Trace, Workload},
 };
+
+/// The operations that fit in an idle gateway's first batches.
+const OPERATIONS_PER_CLIENT: usize = 3;
 
 pub fn build_workload(
     scenario: &Scenario,
@@ -55,11 +58,15 @@ pub async fn set_rate_limits(scenario: &Scenario, deployment: &Deployment) -> Re
     for index in 0..workload.get_submission_count() {
         transfer_counts[usize::from(workload.get_submission(index).debtor)] += 1;
     }
-    let client = deployment.cluster.create_client(OPERATOR)?;
+    // A client sends all operations to its first gateway, which seals about one a round.
+    let clients = (0..transfer_counts.len().div_ceil(OPERATIONS_PER_CLIENT))
+        .map(|_| deployment.cluster.create_client(OPERATOR))
+        .collect::<Result<Vec<_>, _>>()?;
     let set_limit = |(member, transfer_count): (u16, u64)| {
+        let client = &clients[usize::from(member) / OPERATIONS_PER_CLIENT];
         let rate = 2 * transfer_count * 1_000_000 / workload.get_duration_us().max(1);
         let (member, max_transfers_per_second) = (AccountId(member), Some(rate.max(100) as u32));
-        apply_operation(&client, Operation::SetRateLimit { member, max_transfers_per_second })
+        apply_operation(client, Operation::SetRateLimit { member, max_transfers_per_second })
     };
     try_join_all((0..).zip(transfer_counts).map(set_limit)).await
 }
@@ -72,9 +79,13 @@ pub fn check_interface(scenario: &Scenario, workload: &Workload) -> Result<()> {
             || !(0..workload.get_submission_count()).any(is_linked),
         "a trace with links needs --interface library, and no --split-rate"
     );
+    ensure!(
+        scenario.load.interface == Interface::Library || scenario.load.shape.accounts.is_none(),
+        "--accounts needs --interface library"
+    );
     let is_long_enough = |index| workload.get_submission(index).payload_bytes >= MIN_MESSAGE_BYTES;
     ensure!(
-        scenario.load.interface != Interface::Iso20022
+        scenario.load.interface == Interface::Library
             || (0..workload.get_submission_count()).all(is_long_enough),
         "--interface iso20022 needs payloads of at least {MIN_MESSAGE_BYTES} bytes"
     );
@@ -97,7 +108,7 @@ pub fn start_fleet(
     let (firewall, method) = prepare_silencing(scenario, deployment, script)?;
     let faulty_disks = script.collect_subjects(&[Action::PowerLoss, Action::FullDisk]);
     let faulty_clocks = script.collect_subjects(&[Action::Skew]);
-    let sample_interval = scenario.load.shape.rate.div_ceil(MAX_SAMPLE_RATE).max(1);
+    let sample_interval = compute_sample_interval(scenario.load.shape.rate);
     let build_behavior = |index: ValidatorIndex| {
         let honest_count = deployment.honest.len();
         let (misbehavior, role) = if deployment.honest.contains(index) {

@@ -5,6 +5,8 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use nix::time::{ClockId, clock_gettime};
+
 /// The reference machine's clock minus this machine's. It stays 0 in validator processes.
 static CLOCK_OFFSET_US: AtomicI64 = AtomicI64::new(0);
 
@@ -16,6 +18,12 @@ pub fn get_local_unix_us() -> u64 {
 /// Returns the Unix time on the reference machine's clock.
 pub fn get_unix_us() -> u64 {
     get_local_unix_us().saturating_add_signed(CLOCK_OFFSET_US.load(Ordering::Relaxed))
+}
+
+/// Returns the CPU time of the calling thread.
+pub fn get_thread_cpu_us() -> u64 {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID)
+        .map_or(0, |time| Duration::from(time).as_micros() as u64)
 }
 
 pub fn set_clock_offset(offset_us: i64) {

@@ -9,6 +9,10 @@ use crate::statistics::{Counters, add_counts};
 /// `USER_HZ` is 100 on Linux.
 const CLOCK_TICK_US: u64 = 10_000;
 
+/// The clock ticks of all cores in user code, in the kernel, in interrupts, idle with pending I/O,
+/// otherwise idle, and withheld by the hypervisor.
+pub type CpuTicks = [u64; 6];
+
 /// What processes have used. `peak_rss_bytes` is a maximum, and the other fields are sums.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
@@ -16,6 +20,8 @@ pub struct Usage {
     pub system_cpu_us: u64,
     /// The CPU time of the threads that are running, by name without a trailing number.
     pub thread_cpu_us: Counters,
+    /// The time that those threads waited in a run queue.
+    pub thread_queued_us: Counters,
     pub peak_rss_bytes: u64,
     pub disk_written_bytes: u64,
 }
@@ -25,18 +31,22 @@ impl Usage {
     pub fn read(pid: u32) -> Self {
         let directory = Path::new("/proc").join(pid.to_string());
         let (_, user_cpu_us, system_cpu_us) = read_stat(&directory).unwrap_or_default();
-        let mut thread_cpu_us = Counters::new();
+        let (mut thread_cpu_us, mut thread_queued_us) = (Counters::new(), Counters::new());
         for task in fs::read_dir(directory.join("task")).into_iter().flatten().flatten() {
             if let Some((name, user_us, system_us)) = read_stat(&task.path()) {
                 let name = name.trim_end_matches(|c: char| c.is_ascii_digit() || c == '-');
                 let name = if task.file_name() == *pid.to_string() { "main" } else { name };
                 *thread_cpu_us.entry(name.into()).or_default() += user_us + system_us;
+                let statistics = fs::read_to_string(task.path().join("schedstat"));
+                let queued_ns = statistics.ok().and_then(|row| parse_column(&row, 1)).unwrap_or(0);
+                *thread_queued_us.entry(name.into()).or_default() += queued_ns / 1000;
             }
         }
         Self {
             cpu_us: user_cpu_us + system_cpu_us,
             system_cpu_us,
             thread_cpu_us,
+            thread_queued_us,
             peak_rss_bytes: 1024 * read_field(&directory.join("status"), "VmHWM:").unwrap_or(0),
             disk_written_bytes: read_field(&directory.join("io"), "write_bytes:").unwrap_or(0),
         }
@@ -48,6 +58,7 @@ impl Usage {
         self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
         self.disk_written_bytes += other.disk_written_bytes;
         add_counts(&mut self.thread_cpu_us, &other.thread_cpu_us);
+        add_counts(&mut self.thread_queued_us, &other.thread_queued_us);
     }
 
     /// Leaves what was used after `earlier` was read.
@@ -56,8 +67,13 @@ impl Usage {
         self.system_cpu_us = self.system_cpu_us.saturating_sub(earlier.system_cpu_us);
         self.disk_written_bytes =
             self.disk_written_bytes.saturating_sub(earlier.disk_written_bytes);
-        for (name, cpu_us) in &mut self.thread_cpu_us {
-            *cpu_us = cpu_us.saturating_sub(earlier.thread_cpu_us.get(name).copied().unwrap_or(0));
+        for (totals, earlier) in [
+            (&mut self.thread_cpu_us, &earlier.thread_cpu_us),
+            (&mut self.thread_queued_us, &earlier.thread_queued_us),
+        ] {
+            for (name, total_us) in totals {
+                *total_us = total_us.saturating_sub(earlier.get(name).copied().unwrap_or(0));
+            }
         }
     }
 }
@@ -83,11 +99,17 @@ pub fn read_interface_bytes(interface: &str) -> [u64; 2] {
     [0, 8].map(|column| row.and_then(|row| parse_column(row, column)).unwrap_or(0))
 }
 
-/// Returns the clock ticks that the hypervisor has withheld from all cores, and all their ticks.
-pub fn read_steal_ticks() -> [u64; 2] {
+/// Returns the ticks since the machine started.
+pub fn read_cpu_ticks() -> CpuTicks {
     let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
-    let get_ticks = |column| parse_column(&stat, column).unwrap_or(0);
-    [get_ticks(8), (1..=8).map(get_ticks).sum()]
+    let [user, nice, system, idle, io_wait, interrupt, soft_interrupt, steal] =
+        std::array::from_fn(|index| parse_column(&stat, index + 1).unwrap_or(0));
+    [user + nice, system, interrupt + soft_interrupt, io_wait, idle, steal]
+}
+
+/// Returns the bytes that all processes have written to disks since the machine started.
+pub fn read_disk_written_bytes() -> u64 {
+    1024 * read_field("/proc/vmstat".as_ref(), "pgpgout").unwrap_or(0)
 }
 
 /// Returns the name, user time and system time of a process or thread.

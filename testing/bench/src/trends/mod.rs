@@ -1,6 +1,7 @@
 //! Samples the validators' resources throughout a long run, to show what grows with the history.
 
 mod plot;
+mod verdicts;
 
 use std::{
     fs::{self, File},
@@ -13,8 +14,9 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use pelham_execution::{ID_CHAIN_NAME, INDEX_NAME};
 use pelham_types::ValidatorIndex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
+pub use self::verdicts::{Expectations, judge_trends};
 use crate::{deployment::Deployment, fleet::Fleet, load::LoadSummary, system::read_rss_bytes};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -40,8 +42,8 @@ pub struct LongRunOptions {
 }
 
 /// One validator at one time. Without a process it has no memory and no descriptors.
-#[derive(Clone, Copy, Debug, Serialize)]
-struct Sample {
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
     second: u64,
     validator: ValidatorIndex,
     rss_bytes: u64,

@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
-use pelham_types::{AccountId, CurrencyCode, TransferId, ValidatorIndex};
+use pelham_types::{AccountId, CurrencyCode, MAX_ACCOUNTS, TransferId, ValidatorIndex};
 
 use super::{Mode, Split, Submission, Terms, random::SplitMix};
 
 /// The first member of each group of debtors, and the group's share. Zipf's law applies within it.
 const DEBTOR_GROUPS: [(usize, f64); 3] = [(0, 0.27), (1, 0.43), (10, 0.30)];
 const LARGEST_CREDITOR_SHARE: f64 = 0.4;
+const ADDED_CREDITORS_SHARE: f64 = 0.3;
 const MAX_AMOUNT: u64 = 1_000_000;
 
 /// The parameters of a generated load.
@@ -35,6 +36,15 @@ pub struct LoadShape {
     /// Reserve each payment, and let its creditor accept it at once
     #[arg(long)]
     pub two_phase: bool,
+    /// Open accounts up to this number. The added ones receive 30% of the transfers, in equal shares
+    #[arg(long, value_name = "COUNT", conflicts_with = "two_phase", value_parser = clap::value_parser!(u16).range(..=MAX_ACCOUNTS as i64))]
+    pub accounts: Option<u16>,
+    /// Add currencies up to this number. The transfers use all equally
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=26))]
+    pub currencies: Option<u8>,
+    /// Set a cut-over, so that the ledger keeps each account's totals of the day
+    #[arg(long)]
+    pub business_days: bool,
     /// Also retry this many transfers per second, drawn at random from those before --repeat-from
     #[arg(long, value_name = "RATE", default_value_t = 0, requires = "repeat_from")]
     pub repeat_rate: u32,
@@ -191,8 +201,12 @@ impl GeneratedLoad {
 
     fn draw_creditor(&self, debtor: AccountId, random: &mut SplitMix) -> AccountId {
         let member_count = self.cumulative_shares.len() as u16;
-        let creditor = if random.generate_fraction() < LARGEST_CREDITOR_SHARE {
+        let added_count = self.shape.accounts.unwrap_or(0).saturating_sub(member_count);
+        let fraction = random.generate_fraction();
+        let creditor = if fraction < LARGEST_CREDITOR_SHARE {
             AccountId(member_count / 2)
+        } else if added_count > 0 && fraction < LARGEST_CREDITOR_SHARE + ADDED_CREDITORS_SHARE {
+            AccountId(member_count + (random.generate_word() % u64::from(added_count)) as u16)
         } else {
             self.find_member(random.generate_fraction())
         };
@@ -236,6 +250,9 @@ mod tests {
             random_ids,
             single_debtor: false,
             two_phase: false,
+            accounts: None,
+            currencies: None,
+            business_days: false,
             repeat_rate: 0,
             repeat_from: None,
         };
@@ -294,6 +311,16 @@ mod tests {
             retry_count += 1;
         }
         assert!((15_500..17_000).contains(&retry_count), "{retry_count} is not 27% of the retries");
+    }
+
+    #[test]
+    fn added_accounts_receive_their_share_equally() {
+        let shape = LoadShape { accounts: Some(1120), ..build_load(Shard::WHOLE, true).shape };
+        let load = GeneratedLoad::new(shape, 1, Shard::WHOLE, 120, vec![CurrencyCode(*b"EUR")]);
+        let creditors = list_submissions(&load).into_iter().map(|submission| submission.creditor.0);
+        let added = Vec::from_iter(creditors.filter(|creditor| *creditor >= 120));
+        assert!((17_500..18_500).contains(&added.len()), "{} is not 30%", added.len());
+        assert_eq!(BTreeSet::from_iter(added), BTreeSet::from_iter(120..1120));
     }
 
     #[test]

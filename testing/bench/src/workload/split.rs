@@ -24,7 +24,7 @@ impl Split {
         for index in 0..max_rate.map_or(0, |_| whole_load.get_submission_count()) {
             let submission = whole_load.get_submission(index);
             counts[usize::from(submission.debtor)] += 1;
-            counts[usize::from(submission.creditor)] += 1;
+            counts.get_mut(usize::from(submission.creditor)).into_iter().for_each(|x| *x += 1);
         }
         let max_count = u64::from(max_rate.unwrap_or(1)) * whole_load.get_duration_us() / 1_000_000;
         let count_parts = |count: u64| {

@@ -1,5 +1,6 @@
 //! Integration tests of `pelham-bench`.
 
+mod long_run;
 mod machines;
 mod main_job;
 mod run;

@@ -8,7 +8,7 @@ fn halt_breaks_the_deadline_and_a_low_rate_proves_no_throughput() {
     let directory = tempfile::tempdir().unwrap();
     let faults = "at_ms,action,validators\n0,pause,0 1 2\n3000,resume,0 1 2\n";
     std::fs::write(directory.path().join("faults.csv"), faults).unwrap();
-    let arguments = "main-job --validators 6 --byzantine 0 --attacker static --silenced 0 \
+    let arguments = "main-job --prefault-mib 16 --validators 6 --byzantine 0 --attacker static --silenced 0 \
         --watchers 6 --rate 100 --duration 2 --faults faults.csv";
     let output = build_command(directory.path(), arguments).output().unwrap();
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|x| String::from_utf8_lossy(x));

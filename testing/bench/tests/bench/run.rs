@@ -112,7 +112,7 @@ fn trace_gives_final_outcomes_of_reservations_queues_and_links() {
 
 #[test]
 fn creditors_accept_each_two_phase_payment_through_either_interface() {
-    for interface in ["library", "iso20022"] {
+    for interface in ["library", "iso20022", "iso20022-streams"] {
         let arguments =
             format!("--two-phase --rate 100 --duration 2 --no-namespace --interface {interface}");
         let report = run_bench(tempdir().unwrap().path(), &arguments).unwrap();
@@ -245,13 +245,28 @@ fn flooding_banks_are_reported_apart() {
     }
 }
 
+/// Returns the attacker's report of the first run with `MIN_ROUND_COUNT` rounds, whatever its scores.
+/// A busy machine has fewer rounds a second, and a smaller sample proves no leak.
+fn capture_size_leak(directory: &Path, features_file: &str) -> Option<Value> {
+    const MIN_ROUND_COUNT: u64 = 400;
+    for duration_s in [8, 32, 128] {
+        let arguments = format!(
+            "--rate 50 --duration {duration_s} --control size-leak --features {features_file}"
+        );
+        let attacker = run_bench(directory, &arguments)?["attacker"].take();
+        if attacker["round_count"].as_u64().unwrap() >= MIN_ROUND_COUNT {
+            return Some(attacker);
+        }
+    }
+    panic!("the longest run had fewer than {MIN_ROUND_COUNT} rounds");
+}
+
 #[test]
 fn size_leak_is_caught_online_and_offline() {
     let directory = tempdir().unwrap();
-    for name in ["train", "test"] {
-        let arguments = format!("--rate 50 --duration 4 --control size-leak --features {name}.csv");
-        let Some(report) = run_bench(directory.path(), &arguments) else { return };
-        assert_eq!(report["attacker"]["is_better_than_chance"], true, "{}", report["attacker"]);
+    for features_file in ["train.csv", "test.csv"] {
+        let Some(attacker) = capture_size_leak(directory.path(), features_file) else { return };
+        assert_eq!(attacker["is_better_than_chance"], true, "{attacker}");
     }
     let arguments = "classify --json --suspects 1 --train train.csv --test test.csv";
     let output = build_command(directory.path(), arguments).output().unwrap();

@@ -39,17 +39,21 @@ impl Simulation {
         }
     }
 
-    /// Offers each due bundle to a random gateway.
+    /// Offers each due bundle to a random gateway, other than the one that has just failed to deliver it.
     pub(super) fn submit_bundles(&mut self) {
         let gateways: Vec<_> = match self.scenario.is_within_threat_model {
             true => self.honest.iter().filter(|index| !self.silenced.contains(index)).collect(),
             false => self.scenario.bounds.iter_members().collect(),
         };
         let mut used_gateways = Vec::new();
-        self.workload.submit_bundles(self.now_us, |encoded| {
-            let index = *gateways.choose(&mut self.rng).expect("some validator is not silenced");
+        self.workload.submit_bundles(self.now_us, |encoded, last_gateway| {
+            let mut index =
+                *gateways.choose(&mut self.rng).expect("some validator is not silenced");
+            while Some(index) == last_gateway && gateways.len() > 1 {
+                index = *gateways.choose(&mut self.rng).expect("there are several gateways");
+            }
             used_gateways.push(index);
-            offer_bundle(&mut self.machines[usize::from(index)], encoded)
+            offer_bundle(&mut self.machines[usize::from(index)], encoded).then_some(index)
         });
         used_gateways.into_iter().for_each(|index| self.schedule_poll(index, self.now_us));
     }

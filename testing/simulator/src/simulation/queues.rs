@@ -54,7 +54,6 @@ impl Simulation {
         let process = self.get_machine(index).process.as_mut();
         let Some(process) = process.filter(|_| duration_us > 0) else { return false };
         process.busy_until_us = now_us + duration_us;
-        process.running_us += duration_us;
         (process.is_draining, process.poll_at_us) = (true, u64::MAX);
         self.schedule_poll(index, now_us);
         true
@@ -70,7 +69,6 @@ impl Simulation {
             let write_us =
                 costs.compute_packet_us(from, Operation::WritePacket, packet.bytes.len());
             process.busy_until_us += write_us;
-            process.running_us += write_us;
             process.socket.unsent.push_back((process.busy_until_us, packet));
         }
         self.write_packets(from);

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod model;
+mod uplink;
 
 use std::{collections::BTreeSet, ops::Range, thread};
 

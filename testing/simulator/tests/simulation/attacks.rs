@@ -89,17 +89,18 @@ fn named_attacks_keep_the_deadline() {
 }
 
 /// Each round can fail by chance, so the latency has no bound. With 10 victims among 27 validators,
-/// about 1% of the runs have a late bundle.
+/// at most 1% of the runs have a late bundle.
 #[test]
 #[ignore = "takes up to 30 minutes of CPU time"]
-#[should_panic(expected = "a bundle was late")]
-fn known_issue_few_bundles_are_late_under_a_fast_attacker() {
+fn few_bundles_are_late_under_a_fast_attacker() {
+    const GROUP_COUNT: usize = 12;
     let testbed = create_testbed(FaultBounds::new(27, 2, 10).unwrap(), 4 * SECOND_US);
-    for (seed, run) in
-        (0..12).flat_map(|index| measure_group(testbed, "equivocation-with-inbound-loss", index))
-    {
-        assert!(run.get_percentile_ms(100) < 2000, "a bundle was late with seed {seed}: {run}");
-    }
+    let runs = (0..GROUP_COUNT)
+        .flat_map(|index| measure_group(testbed, "equivocation-with-inbound-loss", index));
+    let late_runs = runs.filter(|(_, run)| run.get_percentile_ms(100) >= 2000);
+    let late_seeds = Vec::from_iter(late_runs.map(|(seed, _)| seed));
+    println!("late seeds: {late_seeds:?}");
+    assert!(late_seeds.len() <= GROUP_COUNT * RUN_COUNT / 100, "late seeds: {late_seeds:?}");
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn batch_enters_the_block_of_the_next_round() {
     assert!(2 * median_us < 7 * round_us, "{median_us} us in rounds of {round_us} us");
 }
 
-/// A quarter of the lowest tags are Byzantine. Without the check of speculation, half of the rounds fail.
+/// A quarter of the lowest tags are Byzantine. With proposals on q - k ACKs, half of the rounds fail.
 #[test]
 fn selective_acks_waste_few_rounds_of_honest_proposers() {
     let count_finalized = |strategy| {

@@ -266,11 +266,11 @@ fn twofold_overload_settles_the_capacity_and_admits_only_what_settles_in_time() 
     assert!(report.p99_ms < 2000, "{report:?}");
 }
 
-/// The first transfers are admitted before any receipt or refusal shows the overload.
+/// The first transfers are admitted before any receipt shows the overload, so only the gateways' grants limit them.
 #[test]
 fn tenfold_overload_settles_the_capacity_and_starves_no_admitted_transfer() {
     let report = run_sustained_overload(10.0);
-    assert!(report.p50_ms < 1500 && report.max_ms < 4500, "{report:?}");
+    assert!(report.p50_ms < 1500 && report.p99_ms < 2000 && report.max_ms < 3000, "{report:?}");
 }
 
 #[test]

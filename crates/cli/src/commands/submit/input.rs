@@ -45,7 +45,7 @@ impl Input {
             let mut bytes = Vec::new();
             reader.take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
             let message =
-                PreparedMessage::new(options.configuration, options.signer, &bytes.into());
+                PreparedMessage::new(options.routing.configuration, options.signer, &bytes.into());
             let is_receipt = message.build_local_report().is_receipt();
             (Content::Message(message), if is_receipt { "camt025.xml" } else { "pacs002.xml" })
         } else {
@@ -117,7 +117,9 @@ pub async fn check_unique_ids(settler: &Settler, inputs: &[Input]) -> anyhow::Re
     }
     let mut elements = IdElements::default();
     if inputs.iter().any(|input| input.get_credit_transfer_type().is_some()) {
-        let Ok(registered) = settler.fetch_elements().await else { return Ok(false) };
+        let Ok(registered) = settler.begin_submission().fetch_elements().await else {
+            return Ok(false);
+        };
         elements = registered;
     }
     let repeat = find_repeat(inputs, |input| input.iter_ids(elements))?;

@@ -12,7 +12,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use pelham_client::ReadError;
 use pelham_connector::http::parse_link_legs;
 use pelham_payments::{
-    OutcomeCounts, Settler, Submission,
+    OutcomeCounts, Settler, Submission, Terms,
     message::{count_statuses, render_report},
     payment_file::{CheckOptions, DecimalMark, DeclaredColumns, PaymentFile},
 };
@@ -50,6 +50,9 @@ pub struct Arguments {
     /// spreadsheet has rewritten then pays again.
     #[arg(long)]
     intact_ids: bool,
+    /// Pay a first or last CSV row whose amount is the sum of the others. By default it is refused, because it may be a total.
+    #[arg(long)]
+    no_total_rows: bool,
     /// Send this CSV column to the creditor, in a JSON payload. Repeat it for each column.
     #[arg(long, value_name = "NAME")]
     payload_column: Vec<String>,
@@ -82,6 +85,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let options = CheckOptions {
         decimal_mark: arguments.decimal_mark,
         has_intact_ids: arguments.intact_ids || session.csv.intact_ids,
+        may_have_totals: !(arguments.no_total_rows || session.csv.no_total_rows),
         declared_columns: &columns,
         ..CheckOptions::new(session.get_configuration(), session.member)
     };
@@ -117,12 +121,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         let files = inputs.iter().zip(&totals).map(|(x, sums)| FileReport::from_checked(x, sums));
         return Report::new(files.collect(), Some(coverage)).print_report(session.output);
     }
-    let settler = session.create_settler()?.with_terms(terms);
+    let settler = session.create_settler()?;
     if !input::check_unique_ids(&settler, &inputs).await.context("nothing was sent")? {
         settler.cancel_submissions();
     }
     input::prepare_outputs(&inputs).context("nothing was sent")?;
-    settle_and_report(&settler, &inputs, session.output).await
+    settle_and_report(&settler, terms, &inputs, session.output).await
 }
 
 fn link_messages(
@@ -156,15 +160,16 @@ pub async fn resolve_message(session: &Session, path: &Path) -> anyhow::Result<E
     };
     message.expire_transactions();
     input::prepare_outputs(&inputs)?;
-    settle_and_report(&session.create_settler()?, &inputs, session.output).await
+    settle_and_report(&session.create_settler()?, Terms::default(), &inputs, session.output).await
 }
 
 async fn settle_and_report(
     settler: &Settler,
+    terms: Terms,
     inputs: &[Input],
     output: Output,
 ) -> anyhow::Result<Exit> {
-    let files = settle_inputs(settler, inputs).await;
+    let files = settle_inputs(settler, terms, inputs).await;
     crate::session::explain_unknown_outcomes(settler.begin_submission().get_client());
     files.and_then(|files| Report::new(files, None).print_report(output)).map_err(|error| {
         let context =
@@ -174,10 +179,14 @@ async fn settle_and_report(
 }
 
 /// Keeps the order of the inputs, except that consecutive messages are settled concurrently.
-async fn settle_inputs(settler: &Settler, inputs: &[Input]) -> anyhow::Result<Vec<FileReport>> {
+async fn settle_inputs(
+    settler: &Settler,
+    terms: Terms,
+    inputs: &[Input],
+) -> anyhow::Result<Vec<FileReport>> {
     let mut reports = Vec::with_capacity(inputs.len());
     for group in inputs.chunk_by(|left, right| left.is_message() && right.is_message()) {
-        let pending = stream::iter(group).map(|input| settle_input(settler, input));
+        let pending = stream::iter(group).map(|input| settle_input(settler, terms, input));
         for report in pending.buffered(MAX_PENDING_MESSAGES).collect::<Vec<_>>().await {
             reports.push(report?);
         }
@@ -185,8 +194,12 @@ async fn settle_inputs(settler: &Settler, inputs: &[Input]) -> anyhow::Result<Ve
     Ok(reports)
 }
 
-async fn settle_input(settler: &Settler, input: &Input) -> anyhow::Result<FileReport> {
-    let submission = settler.begin_submission();
+async fn settle_input(
+    settler: &Settler,
+    terms: Terms,
+    input: &Input,
+) -> anyhow::Result<FileReport> {
+    let submission = settler.begin_submission().with_terms(terms);
     let status_report = match &input.content {
         Content::Table(file) => {
             let counts = settle_table(submission, input, file)

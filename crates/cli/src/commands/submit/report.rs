@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, path::PathBuf};
 
-use pelham_iso20022::pacs002::{Original, Status, StatusReport};
+use pelham_iso20022::pacs002::{LOST_KEY_DETAIL, Original, Status, StatusReport};
 use pelham_payments::{
     OutcomeCounts, PaymentTotals, message::count_statuses, settlement::describe_repeat,
 };
@@ -60,7 +60,7 @@ struct TransactionReport {
     already_settled: bool,
     reason: Option<String>,
     detail: Option<String>,
-    /// With a rejection: the outcome of the instruction that has the id.
+    /// With a rejection or a lost key: the outcome of the instruction that has the id.
     #[serde(skip_serializing_if = "Option::is_none")]
     original: Option<String>,
 }
@@ -84,8 +84,8 @@ impl Report {
 impl FileReport {
     pub fn from_counts(input: &Input, counts: OutcomeCounts) -> Self {
         let (path, output_file) = (input.path.clone(), Some(input.output_path.clone()));
-        let (ignored_columns, payload_columns) = match &input.content {
-            Content::Table(file) => (file.list_ignored_columns(), file.list_payload_columns()),
+        let [ignored_columns, payload_columns] = match &input.content {
+            Content::Table(file) => file.list_declared_columns(),
             Content::Message(_) => Default::default(),
         };
         Self { path, output_file, counts, ignored_columns, payload_columns, ..Self::default() }
@@ -94,13 +94,20 @@ impl FileReport {
     pub fn from_statuses(input: &Input, report: &StatusReport) -> Self {
         let transactions = match &report.statuses {
             Ok(statuses) => (statuses.iter())
-                .map(|item| TransactionReport {
-                    original: item.original.as_ref().map(Original::format_code),
-                    ..TransactionReport::new(
+                .map(|item| {
+                    let report = TransactionReport::new(
                         item.transfer_id,
                         &item.status,
                         item.is_already_settled(),
-                    )
+                    );
+                    let lost_key_detail =
+                        item.is_content_unverified.then(|| LOST_KEY_DETAIL.into());
+                    let original = item.original.as_ref().map(Original::format_code);
+                    TransactionReport {
+                        original,
+                        detail: lost_key_detail.or(report.detail),
+                        ..report
+                    }
                 })
                 .collect(),
             Err(rejection) => {
@@ -151,7 +158,10 @@ impl fmt::Display for Report {
         } else if self.counts.unknown_count == 0 && self.counts.open_count > 0 {
             writeln!(formatter, "run the same command again to learn the final outcomes")?;
         } else if self.counts.unknown_count > 0 {
-            writeln!(formatter, "run the same command again to learn the unknown outcomes")?;
+            writeln!(
+                formatter,
+                "run the same command again to learn the unknown outcomes; look up an unverified one by its id"
+            )?;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! `pelham watch`: follows a member's certified transfers.
+//! `pelham watch`: follows the certified transfers of a member, or of all.
 
 mod printer;
 
@@ -12,14 +12,12 @@ use std::{
 use futures_util::future::{Either, select};
 use pelham_client::{PaymentStream, ReadError, StreamOptions, StreamedTransfer, TransferContent};
 use pelham_iso20022::BankReferences;
-use pelham_payments::{HeightTracker, extract_references};
-use pelham_types::{
-    Height, Partition, Role,
-    client_protocol::{Cursor, PayloadResult},
-};
+use pelham_payments::{CheckedContent, HeightTracker, Settler, Submission, check_content};
+use pelham_types::{Height, Partition, Role, client_protocol::Cursor};
 use serde::Serialize;
 
 use self::printer::{JobQueue, Printer, print_last_note};
+use super::lookup::UNREAD_REGISTRATION;
 use crate::{
     exit::Exit,
     files,
@@ -40,6 +38,9 @@ pub struct Arguments {
     /// Start at this point of the ledger [default: after the latest certified block].
     #[arg(long, value_name = "HEIGHT[:POSITION]", value_parser = parse_cursor)]
     from: Option<Cursor>,
+    /// Show the transfers of all members, without references.
+    #[arg(long, conflicts_with_all = ["incoming", "payload_directory"])]
+    all: bool,
     /// Omit outgoing transfers.
     #[arg(long)]
     incoming: bool,
@@ -63,6 +64,9 @@ struct WatchedTransfer {
     transfer: TransferView,
     #[serde(flatten)]
     references: Option<BankReferences>,
+    /// `contradicts_entry` if the payload and its references are withheld.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payload_error: Option<&'static str>,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
@@ -152,18 +156,21 @@ async fn queue_transfers(
     from: Cursor,
     queue: &JobQueue,
 ) -> anyhow::Result<()> {
+    let include_payloads = !arguments.no_references && !arguments.all;
     let stream = session.client.stream_transfers(StreamOptions {
         from,
         include_outgoing: !arguments.incoming,
-        include_payloads: !arguments.no_references,
+        include_payloads,
         read: arguments.read.to_options(),
     });
-    let read = (!arguments.no_references).then(|| arguments.read.to_options());
+    let stream = if arguments.all { stream.with_all_members() } else { stream };
+    let read = include_payloads.then(|| arguments.read.to_options());
     let mut stream = PaymentStream::new(
         session.client.clone(),
         stream.with_partition(arguments.partition),
         read,
     );
+    let settler = session.build_settler(session.options.read_timeout);
     let mut remaining_count = arguments.count.unwrap_or(usize::MAX);
     while remaining_count > 0 {
         let cursor = stream.get_cursor();
@@ -177,23 +184,48 @@ async fn queue_transfers(
         let configuration = session.client.get_configuration();
         // An answer's effect is its payment's final entry.
         let page = page.into_iter().filter(|x| x.entry.get_entry().get_role() != Role::Answer);
+        let mut submission = settler.begin_submission();
         for transfer in page.take(remaining_count) {
             let view = TransferView::from_entry(&configuration, &transfer.entry);
-            let references = transfer.payload.clone().map(|payload| {
-                let content = TransferContent { payload, reference: transfer.reference.clone() };
-                extract_references(&transfer.entry, &content)
-            });
+            let cursor = transfer.entry.get_cursor();
+            let content = check_transfer((&settler, &mut submission), transfer, queue).await;
             let (output, directory) = (session.output, arguments.payload_directory.clone());
             let print_transfer = move || {
-                directory.map(|directory| save_payload(&directory, &transfer)).transpose()?;
-                output.print_value(&WatchedTransfer { transfer: view, references })?;
-                Ok(Some(transfer.entry.get_cursor().get_next()))
+                if let Some((directory, content)) = directory.zip(content.as_ref()) {
+                    save_payload(&directory, cursor, content)?;
+                }
+                let error = content.as_ref().and_then(CheckedContent::get_contradiction);
+                let (references, payload_error) =
+                    (content.map(|x| x.references), error.map(|x| x.get_code()));
+                output.print_value(&WatchedTransfer {
+                    transfer: view,
+                    references,
+                    payload_error,
+                })?;
+                Ok(Some(cursor.get_next()))
             };
             queue.queue_job(print_transfer).await;
             remaining_count -= 1;
         }
     }
     Ok(())
+}
+
+/// Returns the content of `transfer`, if it was read. Replaces `submission` until its check succeeds.
+async fn check_transfer(
+    (settler, submission): (&Settler, &mut Submission),
+    StreamedTransfer { entry, payload, reference }: StreamedTransfer,
+    queue: &JobQueue,
+) -> Option<CheckedContent> {
+    let content = TransferContent { payload: payload?, reference };
+    loop {
+        if let Ok(checked) = check_content(submission, &entry, &content).await {
+            return Some(checked);
+        }
+        queue.queue_note(format!("retrying: {UNREAD_REGISTRATION}")).await;
+        tokio::time::sleep(RETRY_DELAY).await;
+        *submission = settler.begin_submission();
+    }
 }
 
 /// Fails unless a further read can succeed after `error`.
@@ -210,13 +242,10 @@ fn is_broken_pipe(error: &anyhow::Error) -> bool {
     error.downcast_ref::<io::Error>().is_some_and(|x| x.kind() == io::ErrorKind::BrokenPipe)
 }
 
-fn save_payload(directory: &Path, transfer: &StreamedTransfer) -> anyhow::Result<()> {
-    let Cursor { height, position } = transfer.entry.get_cursor();
-    match transfer.payload.clone().map(PayloadResult::into_result).transpose() {
-        Ok(payload) => {
-            let path = directory.join(format!("{height}-{position}"));
-            files::write_file(&path, &payload.unwrap_or_default())?;
-        }
+fn save_payload(directory: &Path, cursor: Cursor, content: &CheckedContent) -> anyhow::Result<()> {
+    let Cursor { height, position } = cursor;
+    match &content.payload {
+        Ok(payload) => files::write_file(&directory.join(format!("{height}-{position}")), payload)?,
         Err(error) => print_note(format_args!("warning: at {height}:{position}, {error}")),
     }
     Ok(())
@@ -231,6 +260,7 @@ fn parse_cursor(text: &str) -> Result<Cursor, std::num::ParseIntError> {
 impl fmt::Display for WatchedTransfer {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.transfer.fmt(formatter)?;
+        self.payload_error.iter().try_for_each(|code| write!(formatter, ", payload {code}"))?;
         for (name, text) in self.references.iter().flat_map(BankReferences::list_fields) {
             text.iter().try_for_each(|text| write!(formatter, ", {name} {text:?}"))?;
         }

@@ -1,5 +1,8 @@
 use super::*;
-use crate::{examples::build_message, files::write_files};
+use crate::{
+    examples::{build_message, format_agent},
+    files::write_files,
+};
 
 const DIRECTORY: &str = include_str!("../../../../../examples/messages/directory.csv");
 const PAIN013: &str = include_str!("../../../../../examples/messages/pain013.xml");
@@ -30,10 +33,74 @@ fn messages_reach_an_indirect_participant_through_its_member() {
     let items = wait_for_items(&debtor, "payloads=true&direction=incoming", 1);
     assert_eq!(list_fields(&items, "outcome"), ["delivered"]);
     assert_eq!(items[0]["message_type"], "pain.013.001.07");
+    let response = format!(
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pain.014.001.07'><CdtrPmtActvtnReqStsRpt>\
+         <GrpHdr><MsgId>R-1</MsgId>{}{}</GrpHdr></CdtrPmtActvtnReqStsRpt></Document>",
+        format_agent("DbtrAgt", "SAVEZZ00"),
+        format_agent("CdtrAgt", "CREDZZ00")
+    );
+    assert_eq!(submit_message(&debtor, "", &response), "ACTC");
+    let items = wait_for_items(&creditor, "direction=incoming", 2);
+    assert_eq!([&items[1]["outcome"], &items[1]["message_type"]], ["delivered", "pain.014.001.07"]);
     cluster.run_as(OPERATOR, "directory change --remove CREDZZ00").expect_exit(0);
     assert_eq!(
         cluster.run_as(2, "directory show --json").expect_json(0)["participants"][0]["identifier"],
         "SAVEZZ00"
     );
     wait_for_position(&cluster, 0, ["999874.50", "0.00"]);
+}
+
+#[test]
+fn every_interface_pays_for_and_to_an_indirect_participant_with_one_payload() {
+    let cluster = TestCluster::start();
+    let directory = format!("{DIRECTORY}000000002,Rural Bank,3,,,\n");
+    let header = "id,debtor,creditor,amount,currency,payload";
+    let rows = format!("{header}\nI-1,SAVEZZ00,credzz00,200.00,EUR,rent\nI-2,,000000002,1,EUR,\n");
+    let excess = format!("{header}\nI-3,SAVEZZ00,1,200.01,EUR,\n");
+    let files = [
+        ("directory.csv", &*directory),
+        ("rows.csv", &rows),
+        ("excess.csv", &excess),
+        ("text", "rent"),
+    ];
+    write_files(&cluster, &files);
+    cluster.run_as(OPERATOR, "directory change --add directory.csv").expect_exit(0);
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let fields =
+        json!({ "debtor": "SAVEZZ00", "creditor": "CREDZZ00", "payload_base64": "cmVudA==" });
+    let transfer = add_fields(build_transfer("I-1", 0, "200"), fields);
+    debtor.post_body("/v1/transfers", &transfer).expect_json(200);
+    let report = cluster.run_as(0, "submit rows.csv --json").expect_json(0);
+    assert_eq!([&report["settled_count"], &report["already_settled_count"]], [2, 1]);
+    let arguments = "transfer --id I-1 --from SAVEZZ00 --to CREDZZ00 --amount 200 --currency EUR --payload text --json";
+    assert_eq!(cluster.run_as(0, arguments).expect_json(0)["already_settled"], true);
+    let payload = creditor.get_path("/v1/transfers/I-1/payload?debtor=0").expect_text(200);
+    assert_eq!(payload, r#"{"creditor":"CREDZZ00","debtor":"SAVEZZ00","payload":"rent"}"#);
+
+    cluster.run_as(0, "submit excess.csv").expect_error(2, "the directory limits SAVEZZ00");
+    cluster.run_as(0, &arguments.replace("200", "201")).expect_error(2, "the directory limits");
+    for (fields, expected) in [
+        (json!({ "amount": "200.01" }), "the directory limits SAVEZZ00"),
+        (json!({ "debtor": "CREDZZ00", "creditor": 4 }), "is not the signing member"),
+        (json!({ "creditor": 2 }), "may be 000000002 of the directory"),
+        (json!({ "payload_base64": "/w==" }), "must be UTF-8"),
+    ] {
+        let refusal = debtor.post_body("/v1/transfers", add_fields(transfer.clone(), fields));
+        let refusal = refusal.expect_json(400);
+        assert!(refusal["message"].as_str().unwrap().contains(expected), "{refusal}");
+    }
+    write_files(&cluster, &[("moved.csv", "identifier,name,member\nCREDZZ00,Harbor,4\n")]);
+    cluster.run_as(OPERATOR, "directory change --remove CREDZZ00 --add moved.csv").expect_exit(0);
+    assert_eq!(cluster.run_as(0, arguments).expect_json(0)["already_settled"], true);
+    assert_eq!(
+        cluster.run_as(0, "submit rows.csv --json").expect_json(0)["already_settled_count"],
+        2
+    );
+    let restarted = TestConnector::start(&cluster, 0, "");
+    assert_eq!(
+        restarted.post_body("/v1/transfers", &transfer).expect_json(200)["transfer"]["creditor"],
+        1
+    );
+    wait_for_position(&cluster, 0, ["999799.00", "0.00"]);
+    wait_for_position(&cluster, 3, ["1000001.00", "0.00"]);
 }

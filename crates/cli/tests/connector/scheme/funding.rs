@@ -40,6 +40,10 @@ fn a_banks_request_moves_money_only_with_the_operators_answer() {
 
     let items = wait_for_items(&operator, "open=true", 3);
     assert_eq!(list_fields(&items, "amount"), ["-5000.00", "300.00", "20.00"]);
+    let references = [&*list_texts(CAMT050, "EndToEndId")[0], "W-1", "W-2"].map(String::from);
+    assert_eq!(list_fields(&items, "reference"), references);
+    let by_uuid = add_fields(request, json!({ "id": items[1]["id"] }));
+    assert_eq!(bank.post_body("/v1/funding", by_uuid).expect_json(202)["outcome"], "reserved");
     let answers =
         items[..2].iter().map(|x| json!({ "debtor": 0, "id": x["id"], "answer": "accept" }));
     let results = operator.post_body("/v1/answers", json!({ "answers": Vec::from_iter(answers) }));
@@ -86,7 +90,12 @@ fn funding_and_answers_need_the_threshold_of_operators() {
     let refusal = second.post_body("/v1/approvals", expired).expect_json(400);
     assert!(refusal["message"].as_str().unwrap().contains("has expired"), "{refusal}");
     let answer = propose_answer();
-    for proposal in [funding, answer] {
+    let receipt = first.post_body("/v1/iso20022", CAMT050).expect_text(200);
+    assert_eq!(list_texts(validate_schema(&receipt), "StsCd"), ["PDNG"]);
+    let transfer: Value = list_texts(&receipt, "Proposal")[0].parse().unwrap();
+    let result = second.post_body("/v1/messages", json!({ "xml": CAMT050 })).expect_json(200);
+    assert_eq!(result["transactions"][0]["proposal"]["action"], transfer["action"]);
+    for proposal in [funding, answer, transfer] {
         assert_eq!(
             first.post_body("/v1/approvals", &proposal).expect_json(202)["outcome"],
             "needs_approval"
@@ -96,5 +105,7 @@ fn funding_and_answers_need_the_threshold_of_operators() {
             "settled"
         );
     }
-    wait_for_position(&cluster, 0, ["1000980.00", "0.00"]);
+    assert_eq!(submit_liquidity_transfer(&second, CAMT050), "ACSC");
+    assert_eq!(submit_liquidity_transfer(&second, &CAMT050.replace("5000", "5001")), "RJCT");
+    wait_for_position(&cluster, 0, ["1005980.00", "0.00"]);
 }

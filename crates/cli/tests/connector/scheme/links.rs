@@ -74,3 +74,21 @@ fn a_message_is_one_leg_of_a_link_with_another_debtor() {
         "ACSC"
     );
 }
+
+#[test]
+fn submit_links_a_files_transactions_with_each_other_or_with_another_debtors_leg() {
+    let cluster = TestCluster::start();
+    let unfunded = build_message(2, "TxId UETR").replace("125.50", "9999999");
+    let pair = combine_messages([build_message(1, "TxId UETR"), unfunded]);
+    let link = LINK.replace("FX-1-EUR", crate::UETR).replace("1000.00", "125.50");
+    write_files(
+        &cluster,
+        &[("pair.xml", &pair), ("leg.xml", crate::PACS008), ("link.json", &link)],
+    );
+    cluster.run_as(0, "submit pair.xml --linked").expect_exit(1);
+    wait_for_position(&cluster, 0, ["1000000.00", "0.00"]);
+    cluster.run_as(0, "submit leg.xml --link link.json --no-wait").expect_exit(4);
+    wait_for_position(&cluster, 0, ["1000000.00", "125.50"]);
+    cluster.run_as(1, "link link.json").expect_exit(0);
+    wait_for_position(&cluster, 0, ["999874.50", "0.00"]);
+}

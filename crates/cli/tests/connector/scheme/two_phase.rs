@@ -257,6 +257,40 @@ fn a_connector_rejects_a_payload_that_it_cannot_read() {
     assert_eq!(submit_message(&debtor, &query, PACS008), "RJCT AB09");
 }
 
+#[test]
+fn no_interface_presents_a_payload_that_contradicts_its_entry() {
+    let cluster = TestCluster::start();
+    let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
+    let submit_payload = |id, amount, mode: &str, status| {
+        let fields = json!({ "mode": mode, "payload_base64": BASE64_STANDARD.encode(PACS008) });
+        let transfer = add_fields(build_transfer(id, 1, amount), fields);
+        debtor.post_body("/v1/transfers?wait=false", transfer).expect_json(status);
+    };
+    submit_payload("SMALL", "0.01", "immediate", 200);
+    submit_payload(UETR, "0.02", "two_phase", 202);
+    submit_payload("COPY", "125.50", "two_phase", 202);
+    let items = wait_for_items(&creditor, "open=true&payloads=true&documents=true", 5);
+    assert_eq!(list_fields(&items, "payload_error"), ["contradicts_entry"; 5]);
+    assert!(items.iter().all(|item| item["payload_base64"].is_null() && item["uetr"].is_null()));
+    let mut reasons = list_fields(&items, "rejection_reason");
+    reasons.sort_unstable();
+    assert_eq!(reasons, ["-", "-", "-", "AM09", "FF01"]);
+    let item = &wait_for_items(&creditor, "documents=true", 1)[0];
+    assert_eq!(item["payload_error"], "contradicts_entry");
+    assert!(!item.to_string().contains(UETR), "{item}");
+    assert!(!creditor.get_path("/v1/statement?format=camt053").expect_text(200).contains(UETR));
+
+    let path = "/v1/transfers/SMALL/payload?debtor=0";
+    assert_eq!(creditor.get_path(path).expect_json(410)["error"], "contradicts_entry");
+    assert_eq!(creditor.get_path(&format!("{path}&unchecked=true")).expect_text(200), PACS008);
+    cluster.run_as(1, "lookup SMALL --debtor 0 --payload p.xml").expect_exit(3);
+    assert!(!cluster.get_path("p.xml").exists());
+    cluster.run_as(1, "lookup SMALL --debtor 0 --payload p.xml --unchecked").expect_exit(0);
+    let watch = format!("watch --from {} --count 1 --payload-directory in --json", item["height"]);
+    assert_eq!(cluster.run_as(1, &watch).expect_json(0)["payload_error"], "contradicts_entry");
+    assert_eq!(fs::read_dir(cluster.get_path("in")).unwrap().count(), 0);
+}
+
 /// There are more completions than a client keeps.
 #[test]
 fn a_late_caller_gets_a_completion_that_the_stream_has_passed() {

@@ -114,7 +114,7 @@ fn ledger_matches_the_model_and_keeps_the_invariants() {
             entries.filter(|x| x.is_derived() && x.get_role() == Role::Payment).map(|x| x.outcome),
         );
     }
-    assert_eq!(outcomes.len(), 9, "the final outcomes are only {outcomes:?}");
+    assert_eq!(outcomes.len(), 10, "the final outcomes are only {outcomes:?}");
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn check_reads(store: &Store, chain: &TestChain, restored_count: usize) {
                 state.state.verify(&state.proof.header).unwrap();
                 state.count_entries(account).unwrap().unwrap()
             });
-            let ranges = blocks.into_iter().flat_map(|block| block.ranges);
+            let ranges = blocks.into_iter().flat_map(|block| block.sets);
             let own = Vec::from_iter(
                 ranges.flat_map(|range| range.entries).filter(|x| x.has_party(account)),
             );
@@ -169,7 +169,7 @@ fn check_reads(store: &Store, chain: &TestChain, restored_count: usize) {
         assert!(entries.iter().eq(expected.filter(|entry| entry.has_party(account))), "{account}");
     }
     assert!(whole_heights.len() <= restored_count, "{whole_heights:?}");
-    assert!(store.damage.list_unrestored_files().is_empty());
+    assert_eq!(store.damage.list_unrestored_files(), [""; 0]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A naive model of the payment rules, from their description in `docs/ledger.md`.
+//! A naive model of the payment rules, from their description in `docs/concepts/ledger.md`.
 //!
 //! It shares no logic with the ledger: it has lists and wide integers, no index and no running total.
 //! It omits the budgets of one block, which `pelham-ledger`'s own tests reach.
@@ -33,6 +33,7 @@ define_rules! {
     OffsettingKeepsLimits, OffsettingPause, OffsettingOverflow, SuspensionEndsQueuedPayment,
     LegsShareFunds, LinkDigest, LinkNeedsUnusedIds, RingExcludesOutsiders, SecondLegIsRefused,
     RefusedLegEndsLink, LegsExpireTogether, LinkNeedsAcceptance, DayEnd, TimeDecreaseEndsDay,
+    RemovalNeedsZeroBalances, RemovedCreditor,
 }
 
 type Check = Result<(), Outcome>;
@@ -306,7 +307,15 @@ impl Model {
 
     fn apply_operation(&mut self, operation: &Operation) -> Outcome {
         match *operation {
-            Operation::SetStatus { member, status } => _ = self.statuses.insert(member, status),
+            Operation::SetStatus { member, status } => {
+                let has_balance =
+                    CURRENCIES.iter().any(|code| self.get_booked((member, *code)) != 0);
+                let is_removal = status == AccountStatus::Removed;
+                if is_removal && has_balance && self.has_rule(Rule::RemovalNeedsZeroBalances) {
+                    return InvalidOperation;
+                }
+                self.statuses.insert(member, status);
+            }
             Operation::SetOpenPaymentLimit { member, limit } => {
                 _ = self.open_limits.insert(member, limit.unwrap() as usize)
             }
@@ -328,7 +337,12 @@ impl Model {
                     .is_some_and(|x| [AccountStatus::Suspended, status].contains(x))
         };
         refuse_if(is_suspended(terms.debtor, AccountStatus::DebitsSuspended), DebtorSuspended)?;
-        refuse_if(is_suspended(terms.creditor, AccountStatus::CreditsSuspended), CreditorSuspended)
+        refuse_if(
+            is_suspended(terms.creditor, AccountStatus::CreditsSuspended),
+            CreditorSuspended,
+        )?;
+        let is_removed = self.statuses.get(&terms.creditor) == Some(&AccountStatus::Removed);
+        self.check_rule(Rule::RemovedCreditor, is_removed, CreditorRemoved)
     }
 
     fn check_terms(&self, terms: &LinkLeg) -> Check {
@@ -658,16 +672,14 @@ impl Model {
     }
 
     fn expire_payments(&mut self) {
-        while let Some(&first) = self.open.iter().min_by_key(|x| (x.deadline_ms, x.cursor))
-            && first.deadline_ms < self.time_ms
-            && self.has_rule(Rule::Expiry)
-        {
-            let legs = if self.has_rule(Rule::LegsExpireTogether) {
-                self.list_connected(&first)
-            } else {
-                vec![first]
-            };
-            legs.iter().for_each(|leg| self.complete_payment(leg, Expired, None));
+        let is_overdue = |x: &&Open| x.deadline_ms < self.time_ms && self.has_rule(Rule::Expiry);
+        let list_legs = |payment: &Open| match self.has_rule(Rule::LegsExpireTogether) {
+            true => self.list_connected(payment),
+            false => vec![*payment],
+        };
+        let legs = self.open.iter().filter(is_overdue).flat_map(list_legs);
+        for leg in BTreeMap::from_iter(legs.map(|leg| (leg.cursor, leg))).values() {
+            self.complete_payment(leg, Expired, None);
         }
     }
 }

@@ -56,6 +56,7 @@ impl Workload {
         workload.add_first_block();
         for _ in 1..block_count {
             workload.advance_time();
+            workload.add_removal_step();
             (0..workload.rng.random_range(0..24)).for_each(|_| workload.add_random_bundle());
             workload.finish_block();
         }
@@ -113,7 +114,10 @@ impl Workload {
         let entries = (0..)
             .map(|position| Cursor { height, position })
             .zip(self.chain.get_block(height).entries.clone());
-        self.deferred.extend(entries.filter(|(_, entry)| !entry.outcome.is_final()).take(12));
+        let has_key = |member: AccountId| member.0 < BANK_COUNT || member == OPERATOR;
+        let answerable =
+            entries.filter(|(_, x)| !x.outcome.is_final() && has_key(x.instruction.creditor));
+        self.deferred.extend(answerable.take(12));
         self.deferred.drain(..self.deferred.len().saturating_sub(24));
     }
 
@@ -240,7 +244,9 @@ impl Workload {
     fn add_status_change(&mut self) {
         use AccountStatus::{Active, CreditsSuspended, DebitsSuspended, Suspended};
         let configuration = self.chain.get_ledger().get_configuration();
-        let suspended = configuration.iter_accounts().find(|(_, account)| account.status != Active);
+        let mut banks = configuration.iter_accounts().take(BANK_COUNT.into());
+        let suspended = banks.find(|(_, account)| account.status != Active);
+        drop(banks);
         let (member, status) = match suspended {
             Some((member, _)) => (member, Active),
             None => (
@@ -251,6 +257,32 @@ impl Workload {
         let operation = Operation::SetStatus { member, status };
         let signed = self.chain.sign_numbered_operation(operation, self.rng.random());
         self.next_bundles.push((signed, false));
+    }
+
+    /// In each ten blocks, a bank has open payments to a member without a key, which the operators then
+    /// remove. Every other such member has a balance, and stays.
+    fn add_removal_step(&mut self) {
+        let (height, deadline_ms) = (self.chain.get_height(), self.get_time_ms() + 4000);
+        let (member, bank) =
+            (AccountId(100 + height as u16 / 10), AccountId(height as u16 / 10 % 5));
+        let (debtor, kind, amount) = match height % 10 {
+            2 => (bank, Kind::Reservation { deadline_ms }, 1),
+            3 => (bank, Kind::QueuedTransfer { deadline_ms, is_urgent: true }, 1 << 40),
+            4 if member.0.is_multiple_of(2) => (OPERATOR, Kind::Transfer, 1),
+            5 => {
+                return self.add_operation(Operation::SetStatus {
+                    member,
+                    status: AccountStatus::Removed,
+                });
+            }
+            6 => (bank, Kind::Transfer, 1),
+            7 => (OPERATOR, Kind::Transfer, 1),
+            _ => return,
+        };
+        let id = TransferId::from_u64_pair(1, height);
+        let payment =
+            Instruction { kind, ..Instruction::new(id, member, CURRENCIES[0], amount, &[]) };
+        self.next_bundles.push((self.chain.sign_bundle(debtor, vec![payment], Vec::new()), false));
     }
 
     fn add_answer(&mut self) {

@@ -58,6 +58,13 @@ fn concurrent_requests_keep_every_property() {
     );
 }
 
+/// A key is lost between two reads of one old payload.
+#[test]
+fn a_status_request_keeps_its_answer_across_a_concurrent_key_loss() {
+    let violations = find_violations(1_799_557_597_549, None).1;
+    assert!(violations.is_empty(), "{violations:?}");
+}
+
 #[test]
 fn a_seed_gives_the_same_history_twice() {
     let format_history = |seed| simulate_seed(seed, None).to_string();
@@ -103,11 +110,18 @@ fn the_workload_reaches_every_kind_of_answer() {
     for (kind, codes) in [
         (
             "credit",
-            &["ACSC unverified", "RJCT AM05 ORIGINAL-ACSC", "RJCT CH21 ORIGINAL-ACSC", "RJCT TM01"]
-                [..],
+            &[
+                "PDNG ORIGINAL-ACSC unverified",
+                "RJCT AM05 ORIGINAL-ACSC",
+                "RJCT CH21 ORIGINAL-ACSC",
+                "RJCT TM01",
+            ][..],
         ),
-        ("return", &["ACSC unverified", "RJCT AM05 ORIGINAL-ACSC", "RJCT AM09", "RJCT AG09"]),
-        ("row", &["ACSC unverified"]),
+        (
+            "return",
+            &["PDNG ORIGINAL-ACSC unverified", "RJCT AM05 ORIGINAL-ACSC", "RJCT AM09", "RJCT AG09"],
+        ),
+        ("row", &["PDNG unverified"]),
         ("query", &["RJCT AM05 ORIGINAL-ACSC", "RJCT AM09"]),
         ("id", &[]),
     ] {

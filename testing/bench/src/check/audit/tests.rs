@@ -29,6 +29,9 @@ fn build_history() -> History {
         random_ids: false,
         single_debtor: true,
         two_phase: false,
+        accounts: None,
+        currencies: None,
+        business_days: false,
     };
     let workload = Workload::Generated(GeneratedLoad::new(shape, 1, Shard::WHOLE, 3, vec![EUR]));
     let outcome = Outcome::Settled;
@@ -63,6 +66,7 @@ fn build_history() -> History {
 fn audit_history(history: &History) -> String {
     let mut audit = Audit::new(AuditSetup {
         operation_heights: Vec::new(),
+        account_counts: Vec::new(),
         network_id: Digest::ZERO,
         member_count: 3,
         honest_count: 3,

@@ -44,6 +44,14 @@ impl LedgerModel {
         }
     }
 
+    /// Opens accounts until there are `member_count`.
+    pub fn extend_accounts(&mut self, member_count: usize) {
+        let added_ids = vec![Vec::new(); member_count - self.balances.len()];
+        self.ids.splice(self.balances.len()..self.balances.len(), added_ids);
+        self.balances.resize(member_count, vec![0; self.currencies.len()]);
+        self.reserved.resize(member_count, vec![0; self.currencies.len()]);
+    }
+
     pub fn get_balances(&self) -> &[Vec<i64>] {
         &self.balances
     }

@@ -4,6 +4,7 @@ use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD};
 use pelham_client::Cursor;
 use pelham_types::{Network, Outcome};
 
+use super::BASE64;
 use crate::workload::{Mode, Submission, Terms};
 
 /// The longest message without remittance text fits in this many bytes.
@@ -23,7 +24,7 @@ pub fn format_message(network: &Network, submission: &Submission) -> Vec<u8> {
             .unwrap_or_default()
     });
     let reference = BASE64_STANDARD_NO_PAD.encode(id);
-    let mut text = format!(
+    let text = format!(
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\
          <Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08\"><FIToFICstmrCdtTrf>\
          <GrpHdr><MsgId>M-{reference}</MsgId><CreDtTm>2027-01-04T09:15:00Z</CreDtTm><NbOfTxs>1</NbOfTxs>\
@@ -42,9 +43,13 @@ pub fn format_message(network: &Network, submission: &Submission) -> Vec<u8> {
          <CdtrAcct><Id><IBAN>FR1420041010050500013M02606</IBAN></Id></CdtrAcct><RmtInf><Ustrd>"
     );
     let length = submission.payload_bytes as usize - SUFFIX.len();
-    BASE64_STANDARD_NO_PAD.encode_string(&submission.build_payload()[text.len()..], &mut text);
-    text.truncate(length);
-    (text + SUFFIX).into_bytes()
+    let filler =
+        Submission { payload_bytes: (length - text.len()).div_ceil(4) as u32 * 3, ..*submission };
+    let (start, mut bytes) = (text.len(), text.into_bytes());
+    bytes.resize(length + SUFFIX.len(), 0);
+    BASE64.encode_slice(filler.build_payload(), &mut bytes[start..]).expect("SUFFIX leaves room");
+    bytes[length..].copy_from_slice(SUFFIX.as_bytes());
+    bytes
 }
 
 /// Returns the query that states `terms`, and asks for the first outcome.

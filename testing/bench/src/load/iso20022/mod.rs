@@ -8,16 +8,19 @@ mod message;
 mod two_phase;
 
 use std::{
+    cell::Cell,
     sync::{
         Arc, LazyLock,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use base64::{Engine, prelude::BASE64_STANDARD};
-use http_body_util::BodyExt;
+use base64::{
+    Engine,
+    engine::{Simd, general_purpose::PAD},
+};
 use pelham_client::{Client, Cursor, Lookup, ReadOptions};
 use pelham_connector::http::{
     DEFAULT_MAX_PENDING_TRANSFERS, Scopes, Server, ServerOptions, TokenFile,
@@ -31,7 +34,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use self::http::{HttpClient, MessageResponse};
+use self::http::{HttpClient, MessageResponse, read_data};
 pub use self::message::{MIN_MESSAGE_BYTES, format_message};
 use super::{EXPIRY, Responder, Verdict};
 use crate::{
@@ -48,7 +51,8 @@ const MAX_REFUSAL_TIME: Duration = Duration::from_millis(100);
 /// One bank's connector. Dropping it stops the server.
 pub struct Connector {
     client: Client,
-    http: HttpClient,
+    /// One for each of the threads `callers`.
+    http_clients: Vec<HttpClient>,
     counts: RequestCounts,
     _server: JoinSet<()>,
     /// Holds the token's file, whose deletion would revoke it.
@@ -73,18 +77,38 @@ struct Event<'a> {
     payload_base64: Option<&'a str>,
 }
 
-/// Runs `task` on the threads `callers`, so that its CPU time is reported apart from the connectors'.
-/// Dropping the future cancels it.
-pub async fn run_as_caller(task: impl Future<Output = ()> + Send + 'static) {
-    // Its threads inherit the priority of the clients' thread that first gets here.
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+/// Each has one thread, so that a connection shares no lock with another thread. They inherit the
+/// priority of the clients' thread that first gets here.
+static CALLER_RUNTIMES: LazyLock<Vec<Runtime>> = LazyLock::new(|| {
+    let start_runtime = |index| {
         let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(Handle::current().metrics().num_workers());
+        builder.worker_threads(1).on_thread_start(move || CALLER_INDEX.set(index));
         builder.thread_name("callers").enable_all().build().expect("threads can be created")
-    });
-    let mut tasks = JoinSet::new();
-    tasks.spawn_on(task, RUNTIME.handle());
-    tasks.join_all().await;
+    };
+    (0..count_caller_threads()).map(start_runtime).collect()
+});
+static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
+
+thread_local! {
+    /// The thread's index in [`CALLER_RUNTIMES`].
+    static CALLER_INDEX: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Must be called on the clients' runtime.
+pub fn count_caller_threads() -> usize {
+    Handle::current().metrics().num_workers()
+}
+
+/// Runs `task` on the next of the threads `callers`, so that its CPU time is reported apart from the
+/// connectors'. Dropping the future cancels it.
+pub fn run_as_caller(task: impl Future<Output = ()> + Send + 'static) -> impl Future<Output = ()> {
+    static TASK_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let index = TASK_COUNT.fetch_add(1, Ordering::Relaxed);
+    async move {
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(task, CALLER_RUNTIMES[index % CALLER_RUNTIMES.len()].handle());
+        tasks.join_all().await;
+    }
 }
 
 impl Connector {
@@ -103,15 +127,22 @@ impl Connector {
             unique_transaction_id: true,
         };
         let (server, mut task) = (Server::bind(client.clone(), &options)?, JoinSet::new());
-        let http = HttpClient::new(server.get_address(), &std::fs::read_to_string(token_path)?)?;
+        let token = std::fs::read_to_string(token_path)?;
+        let http_clients =
+            (0..count_caller_threads()).map(|_| HttpClient::new(server.get_address(), &token));
+        let http_clients = http_clients.collect::<Result<_>>()?;
         task.spawn(server.serve_until(std::future::pending()));
         Ok(Self {
             client,
-            http,
+            http_clients,
             counts: RequestCounts::default(),
             _server: task,
             _directory: directory,
         })
+    }
+
+    fn get_http(&self) -> &HttpClient {
+        &self.http_clients[CALLER_INDEX.get() % self.http_clients.len()]
     }
 
     /// Does what `pelham register UETR` does when a bank joins. If that fails, its messages get CH21.
@@ -147,7 +178,8 @@ impl Connector {
                 set_admitted(true);
             }
             let sent_at = Instant::now();
-            let result = match self.http.post_message(message.into(), query.as_deref()).await {
+            let result = match self.get_http().post_message(message.into(), query.as_deref()).await
+            {
                 Ok(MessageResponse::Report(report)) => self.read_report(submission, &report).await,
                 Ok(MessageResponse::Refused(delay)) => {
                     let is_late = sent_at.elapsed() > MAX_REFUSAL_TIME;
@@ -214,7 +246,7 @@ impl Connector {
             for data in events {
                 let Event { debtor, uetr, outcome, payload_base64 } = serde_json::from_str(data)?;
                 if let Some((id, text)) = uetr.zip(payload_base64) {
-                    BASE64_STANDARD.decode(text)?;
+                    BASE64.decode(text)?;
                     on_delivery(debtor, id);
                     reservations.extend((outcome == "reserved").then_some((debtor, id)));
                 }
@@ -232,12 +264,14 @@ impl Connector {
         partition: Partition,
         mut on_events: impl FnMut(&mut dyn Iterator<Item = &str>) -> Result<()>,
     ) -> Result<()> {
-        let response =
-            self.http.open_stream(&format!("/v1/stream?{query}&partition={partition}")).await?;
+        let response = self
+            .get_http()
+            .open_stream(&format!("/v1/stream?{query}&partition={partition}"))
+            .await?;
         ensure!(response.status().is_success(), "the connector answered {}", response.status());
         let (mut body, mut buffer) = (response.into_body(), Vec::new());
-        while let Some(frame) = body.frame().await {
-            buffer.extend_from_slice(&frame?.into_data().unwrap_or_default());
+        while let Some(data) = read_data(&mut body).await? {
+            buffer.extend_from_slice(&data);
             let length =
                 buffer.iter().rposition(|byte| *byte == b'\n').map_or(0, |index| index + 1);
             let lines = str::from_utf8(&buffer[..length])?.lines();

@@ -54,7 +54,7 @@ impl Connector {
     /// Repeats `message` until each of its payments has a final status.
     async fn post_answers(&self, message: String) {
         loop {
-            match self.http.post_message(message.clone().into(), None).await {
+            match self.get_http().post_message(message.clone().into(), None).await {
                 Ok(MessageResponse::Report(report))
                     if str::from_utf8(&report).is_ok_and(|text| !text.contains(">PDNG<")) =>
                 {

@@ -59,6 +59,10 @@ impl Checker<'_> {
             require!(self, AnswerFollowsEntry, is_true, "request {index} has a wrong {original:?}");
         }
         match answer {
+            Answer::Pending if status.is_content_unverified => {
+                let is_justified = self.is_unverifiable(record, transaction, status);
+                return require!(self, Progress, is_justified, "request {index} is unverified");
+            }
             Answer::Pending => {
                 return require!(
                     self,
@@ -110,6 +114,24 @@ impl Checker<'_> {
         require!(self, AnswerFollowsEntry, is_expected, "request {index} gets {answer:?}");
     }
 
+    /// Returns whether the payment under the id of `status` has a lost key, and the values of `transaction`.
+    fn is_unverifiable(
+        &self,
+        record: &Record,
+        transaction: Transaction,
+        status: &TransactionStatus,
+    ) -> bool {
+        let holder = self.holders.get(&(record.member, status.transfer_id.unwrap()));
+        let Some(Holder::Payment(payment)) = holder else { return false };
+        let has_values = match payment.is_legacy() {
+            true => payment.transaction.get_values() == transaction.get_values(),
+            false => has_equal_values(payment.transaction, transaction),
+        };
+        payment.is_key_lost(record)
+            && has_values
+            && status.original.is_none_or(|original| original.location == payment.get_location())
+    }
+
     /// Returns false if `transaction` is certainly valid.
     fn may_refuse(&self, record: &Record, transaction: Transaction) -> bool {
         match transaction {
@@ -158,11 +180,8 @@ impl Checker<'_> {
         // An earlier release may have paid the message under another id.
         let old_payment = status.original.and_then(|x| self.find_payment_at(x.location));
         let is_old_copy = old_payment.is_some_and(|payment| {
-            let is_match = match status.is_content_unverified {
-                true => {
-                    payment.is_key_lost(record)
-                        && payment.transaction.get_values() == transaction.get_values()
-                }
+            let is_match = match payment.is_key_lost(record) {
+                true => payment.transaction.get_values() == transaction.get_values(),
                 false => is_copy(payment.transaction, transaction),
             };
             matches!(transaction, Transaction::Credit(credit)
@@ -181,13 +200,6 @@ impl Checker<'_> {
                     matches!(answer, Answer::Rejected(x, _) if x == reason)
                 }
                 Holder::Key(payment) => answer == build_conflict(payment),
-                Holder::Payment(payment) if status.is_content_unverified => {
-                    let has_values = match payment.is_legacy() {
-                        true => payment.transaction.get_values() == transaction.get_values(),
-                        false => has_equal_values(payment.transaction, transaction),
-                    };
-                    payment.is_key_lost(record) && has_values && answer == payment.get_answer()
-                }
                 Holder::Payment(payment) if is_copy(payment.transaction, transaction) => {
                     answer == payment.get_answer()
                 }

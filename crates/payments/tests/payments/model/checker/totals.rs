@@ -61,30 +61,40 @@ impl Checker<'_> {
         }
     }
 
-    /// Returns whether a key loss may have changed the answer, in one of the two documented ways.
+    /// Returns whether the lost key of an earlier release's entry may have changed the answer, in one of the
+    /// two documented ways.
     fn depends_on_lost_key(
         &self,
         record: &Record,
         subject: Result<Transaction, Query>,
         status: &TransactionStatus,
     ) -> bool {
-        let holder = match status.original.and_then(|x| self.find_payment_at(x.location)) {
-            Some(payment) => Some(Holder::Payment(payment)),
-            None => {
-                status.transfer_id.and_then(|id| self.holders.get(&(record.member, id))).copied()
-            }
-        };
-        match (subject, holder) {
-            // Another payment with equal values gets this one's outcome, with a warning.
-            (Ok(transaction), Some(Holder::Payment(payment))) if status.is_content_unverified => {
-                !is_copy(payment.transaction, transaction)
+        match subject {
+            // The AM05 of another payment with equal values names that entry.
+            Ok(transaction @ Transaction::Credit(_)) => {
+                let payment = status.original.and_then(|x| self.find_payment_at(x.location));
+                payment.is_some_and(|payment| {
+                    payment.is_legacy()
+                        && payment.is_key_lost(record)
+                        && payment.transaction.get_values() == transaction.get_values()
+                        && !is_copy(payment.transaction, transaction)
+                })
             }
             // An old return can no longer be found by its name.
-            (Ok(Transaction::Return(item)), _) => (self.list_legacy_returns(record.member).iter())
-                .any(|(payment, earlier)| {
+            Ok(Transaction::Return(item)) => {
+                (self.list_legacy_returns(record.member).iter()).any(|(payment, earlier)| {
                     payment.is_key_lost(record) && has_same_name(item, *earlier)
-                }),
+                })
+            }
             _ => false,
+        }
+    }
+
+    /// After an unverified answer, a bank looks up the id, and books its request if that has settled.
+    fn find_booked_answer(&self, member: AccountId, status: &TransactionStatus) -> Answer {
+        match status.transfer_id.and_then(|id| self.holders.get(&(member, id))) {
+            Some(Holder::Payment(payment)) if status.is_content_unverified => payment.get_answer(),
+            _ => classify_status(status),
         }
     }
 
@@ -108,7 +118,7 @@ impl Checker<'_> {
         let mut reported_payments = BTreeSet::new();
         for Record { member, request, statuses, .. } in &self.history.records {
             for (transaction, status) in request.get_transactions().iter().zip(statuses) {
-                if let Answer::Settled(location) = classify_status(status)
+                if let Answer::Settled(location) = self.find_booked_answer(*member, status)
                     && !earlier_locations.contains(&location)
                     && reported_payments.insert((location, transaction.get_values()))
                 {

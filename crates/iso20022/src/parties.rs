@@ -1,0 +1,121 @@
+//! The banks of a payment that is no message. Either may be an indirect participant.
+
+use std::collections::BTreeMap;
+
+use pelham_types::{
+    AccountId, Currency, DirectoryEntry, MAX_PAYLOAD_BYTES,
+    input::{MemberError, parse_member},
+};
+
+use crate::{Reason, Rejection, Routing};
+
+/// The length of `MmbId`.
+const MAX_CLEARING_ID_LENGTH: usize = 35;
+
+/// The paid member, and the indirect participants for which the two members settle.
+pub struct Parties<'a> {
+    /// The member who is paid.
+    pub creditor: AccountId,
+    indirect_debtor: Option<&'a DirectoryEntry>,
+    /// The identifier of each indirect participant, by its role.
+    identifiers: BTreeMap<&'static str, String>,
+}
+
+impl<'a> Parties<'a> {
+    /// Resolves the names `debtor`, which must be `signer` or one of its indirect participants, and `creditor`.
+    pub fn parse(
+        routing: Routing<'a>,
+        signer: AccountId,
+        debtor: Option<&str>,
+        creditor: &str,
+    ) -> Result<Self, String> {
+        let mut identifiers = BTreeMap::new();
+        let mut resolve_role = |role, text: &str| {
+            let (member, entry) = routing.parse_bank(text).map_err(|x| format!("{role} {x}"))?;
+            identifiers.extend(entry.map(|_| (role, text.trim().to_ascii_uppercase())));
+            Ok::<_, String>((member, entry))
+        };
+        let (member, indirect_debtor) =
+            debtor.map_or(Ok((signer, None)), |text| resolve_role("debtor", text))?;
+        if member != signer {
+            let text = debtor.unwrap_or_default();
+            return Err(format!("debtor {text:?} is not the signing member {signer}"));
+        }
+        let (creditor, _) = resolve_role("creditor", creditor)?;
+        Ok(Self { creditor, indirect_debtor, identifiers })
+    }
+
+    /// Returns whether the creditor is paid on behalf of an indirect participant.
+    pub fn has_indirect_creditor(&self) -> bool {
+        self.identifiers.contains_key("creditor")
+    }
+
+    /// Checks `amount` against the directory's limit for an indirect debtor.
+    pub fn check_limit(&self, currency: Currency, amount: i64) -> Result<(), String> {
+        let check = |entry| check_participant_limit(entry, currency, amount);
+        self.indirect_debtor.map_or(Ok(()), check).map_err(|rejection| rejection.detail)
+    }
+
+    /// Returns `payload` if there is no indirect participant and none of `fields`. Otherwise returns a JSON
+    /// object of all three, sorted by name. A retry must have the same bytes, so this is a stored format.
+    pub fn encode_payload(
+        &self,
+        mut payload: Vec<u8>,
+        mut fields: BTreeMap<&str, String>,
+    ) -> Result<Vec<u8>, String> {
+        fields.extend(self.identifiers.clone());
+        if !fields.is_empty() {
+            if !payload.is_empty() && !fields.contains_key("payload") {
+                let error = "the payload of an indirect participant's payment must be UTF-8 text";
+                fields.insert("payload", String::from_utf8(payload).map_err(|_| error)?);
+            }
+            payload = serde_json::to_vec(&fields).map_err(|error| error.to_string())?;
+        }
+        match payload.len() {
+            ..=MAX_PAYLOAD_BYTES => Ok(payload),
+            length => Err(format!("the payload has {length} bytes; the limit is 65536")),
+        }
+    }
+}
+
+impl<'a> Routing<'a> {
+    /// Returns the member that `text` names, or else the one that settles for it with the directory's entry.
+    pub fn parse_bank(self, text: &str) -> Result<(AccountId, Option<&'a DirectoryEntry>), String> {
+        let name = text.trim();
+        match parse_member(self.configuration, text) {
+            Ok(member) => match self.find_padded_entry(name).filter(|x| x.member != member) {
+                None => Ok((member, None)),
+                Some(DirectoryEntry { identifier, .. }) => Err(format!(
+                    "{text:?} names member {member}, and may be {identifier} of the directory; write \
+                     index:{member}, or that bank's BIC or full clearing id"
+                )),
+            },
+            Err(error @ MemberError::Unknown { .. }) => match self.find_entry(name) {
+                Some(entry) => Ok((entry.member, Some(entry))),
+                None => Err(error.to_string()),
+            },
+            Err(error) => Err(error.to_string()),
+        }
+    }
+
+    /// Returns an entry whose identifier is the number `name`, with any leading zeros that a spreadsheet drops.
+    fn find_padded_entry(self, name: &str) -> Option<&'a DirectoryEntry> {
+        self.business_date.filter(|_| name.bytes().all(|byte| byte.is_ascii_digit()))?;
+        let mut widths = name.len()..=MAX_CLEARING_ID_LENGTH;
+        widths.find_map(|width| self.find_entry(&format!("{name:0>width$}")))
+    }
+}
+
+/// Checks a payment of `amount` against the limit of its indirect debtor `entry`.
+pub(crate) fn check_participant_limit(
+    entry: &DirectoryEntry,
+    currency: Currency,
+    amount: i64,
+) -> Result<(), Rejection> {
+    let mut limits = entry.payment_limits.iter();
+    limits.find(|&&(code, limit)| code == currency.code && amount > limit).map_or(Ok(()), |limit| {
+        let (name, limit) = (&entry.identifier, currency.format_amount(limit.1));
+        let detail = format!("the directory limits {name} to {limit} {} a payment", currency.code);
+        Err(Rejection::new(Reason::AmountTooLarge, detail))
+    })
+}

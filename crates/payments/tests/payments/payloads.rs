@@ -1,0 +1,204 @@
+//! A creditor gets no payload that contradicts its entry, and no status of another payment.
+
+use pelham_client::{Mode, Transfer};
+use pelham_iso20022::{
+    Contradiction::{self, Amount, References, Sender, Structure},
+    derive_return_id,
+};
+use pelham_payments::{
+    CheckedContent, Ledger, PayloadError, check_content, open_payments::find_payment,
+};
+use pelham_types::{IdElement, TransferId, derive_transfer_id};
+
+use crate::{
+    examples::{
+        CAMT056, PACS004, PACS008, PACS028, UETR, add_element, build_message, combine_messages,
+        format_agent, name_original, replace_element,
+    },
+    fixture::{CREDITOR, DEBTOR, Fixture},
+    memory::Options,
+    open_payments::{open_payment, submit_transfer},
+    requests::EUR,
+};
+
+const AMOUNT: i64 = 12_550;
+
+fn build_transfer(id: TransferId, amount: i64, payload: impl Into<Vec<u8>>) -> Transfer {
+    Transfer::new(CREDITOR, EUR, amount).with_id(id).with_payload(payload.into())
+}
+
+/// Returns what the creditor gets of `transfer`.
+fn deliver_transfer(fixture: &Fixture, transfer: Transfer, is_reserved: bool) -> CheckedContent {
+    let entry = match is_reserved {
+        true => open_payment(fixture, transfer, Mode::TwoPhase),
+        false => submit_transfer(fixture, DEBTOR, transfer),
+    };
+    fixture.run_session(CREDITOR, async |session| {
+        let content = session.read_content(&entry).await.unwrap();
+        check_content(session, &entry, &content).await.unwrap()
+    })
+}
+
+fn find_contradiction(transfer: Transfer, is_reserved: bool) -> Option<Contradiction> {
+    let content = deliver_transfer(&Fixture::new(IdElement::Uetr), transfer, is_reserved);
+    let Err(PayloadError::Contradiction(contradiction)) = content.payload else { return None };
+    assert_eq!(content.references, Default::default());
+    Some(contradiction)
+}
+
+#[test]
+fn a_payload_that_may_state_another_amount_is_withheld() {
+    let amount = "<IntrBkSttlmAmt Ccy=\"EUR\">9000</IntrBkSttlmAmt>";
+    let total = "</NbOfTxs><TtlIntrBkSttlmAmt Ccy=\"EUR\">9000</TtlIntrBkSttlmAmt>";
+    let body = &PACS008[PACS008.find("<Document").unwrap()..];
+    let utf16 = Vec::from_iter(
+        "\u{feff}".encode_utf16().chain(body.encode_utf16()).flat_map(u16::to_le_bytes),
+    );
+    let cases: [(Vec<u8>, _); 14] = [
+        (PACS008.into(), None),
+        (PACS008.replace("125.50", "125.5").into(), None),
+        ("<Invoice><Amount>9000</Amount></Invoice>".into(), None),
+        (r#"{"IntrBkSttlmAmt": 9000}"#.into(), None),
+        (PACS008.replace("125.50", "125.51").into(), Some(Amount)),
+        (PACS008.replace("EUR", "USD").into(), Some(Amount)),
+        (PACS008.replace("</NbOfTxs>", total).into(), Some(Amount)),
+        (add_element(PACS008, "<InstdAmt Ccy='EUR'>9000</InstdAmt>").into(), Some(Amount)),
+        (combine_messages([PACS008.into(), build_message(1, "UETR")]).into(), Some(Amount)),
+        (PACS004.into(), Some(Amount)),
+        (add_element(PACS008, amount).into(), Some(Structure)),
+        (format!("<!DOCTYPE Document>{body}").into(), Some(Structure)),
+        (utf16, Some(Structure)),
+        (CAMT056.into(), Some(Structure)),
+    ];
+    for (index, (payload, expected)) in cases.into_iter().enumerate() {
+        let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, payload);
+        for is_reserved in [false, true] {
+            assert_eq!(find_contradiction(transfer.clone(), is_reserved), expected, "case {index}");
+        }
+    }
+    let notice =
+        |payload: &str| Transfer::new_notice(TransferId::now_v7(), CREDITOR, payload.to_owned());
+    assert_eq!(find_contradiction(notice(PACS008), false), Some(Structure));
+    assert_eq!(find_contradiction(notice(CAMT056), false), None);
+}
+
+/// Each case is read as another amount or id by `libxml2`, Xerces or a DOM, or by a search of descendants.
+#[test]
+fn a_payload_that_another_parser_reads_differently_is_withheld() {
+    let amount = "<IntrBkSttlmAmt Ccy='EUR'>9000</IntrBkSttlmAmt>";
+    let quote = |content: &str| format!("<SplmtryData><Envlp>{content}</Envlp></SplmtryData>");
+    let prepend = |content: &str| PACS008.replace("<PmtId>", &(quote(content) + "<PmtId>"));
+    let body = &PACS008[PACS008.find("<Document").unwrap()..];
+    let forged = body.replace("125.50", "9000");
+    let declare = |encoding: &str| format!("<?xml version='1.0' encoding='{encoding}'?>");
+    let cases: [Vec<u8>; _] = [
+        PACS008.replace("125.50", "<!--9000-->125.50").into(),
+        PACS008.replace("125.50", "<?a 9000?>125.50").into(),
+        PACS008.replace("125.50", "125.<![CDATA[50000]]>").into(),
+        PACS008.replace("ORDER-4471", "ORDER-4<!---->471").into(),
+        prepend(amount).into(),
+        prepend("<UETR>11111111-9d0e-4a77-8c35-51e2a4b7d908</UETR>").into(),
+        add_element(PACS008, &quote(&format!("<CdtTrfTxInf>{amount}</CdtTrfTxInf>"))).into(),
+        PACS008.replace("</SttlmMtd>", &format!("</SttlmMtd><ClrSys>{amount}</ClrSys>")).into(),
+        format!("<Envelope><Header>{amount}</Header>{body}</Envelope>").into(),
+        // In UTF-7, `+AC0ALQA+-` ends a comment, and `+AEk-` is `I`.
+        (declare("UTF-7") + body).into(),
+        (declare("UTF-7") + &forged.replace("IntrBk", "+AEk-ntrBk").replace("<Gr", "<+AEc-r"))
+            .into(),
+        (declare("ISO-2022-JP") + &forged.replace("IntrBk", "Intr\x1b(BBk")).into(),
+        // `<?xml ` in EBCDIC.
+        b"\x4c\x6f\xa7\x94\x93\x40".into(),
+    ];
+    let find_contradictions = |payload: Vec<u8>| {
+        let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, payload);
+        [false, true].map(|is_reserved| find_contradiction(transfer.clone(), is_reserved))
+    };
+    assert_eq!(cases.map(find_contradictions), [[Some(Structure); 2]; _]);
+
+    let wrap = |header: &str| format!("<Envelope><Header>{header}</Header>{body}</Envelope>");
+    let other_uetr = "<UETR>11111111-9d0e-4a77-8c35-51e2a4b7d908</UETR>";
+    let cases = [
+        wrap(other_uetr),
+        wrap("<TxId>1</TxId>"),
+        wrap("<EndToEndId>ORDER-4<!---->471</EndToEndId>"),
+        add_element(PACS008, &quote(other_uetr)),
+        PACS008.replace("</CdtTrfTxInf>", &format!("</CdtTrfTxInf>{}", quote(other_uetr))),
+    ];
+    assert_eq!(cases.map(|x| find_contradictions(x.into())), [[Some(Structure); 2]; _]);
+
+    let underlying = format!("<UndrlygCstmrCdtTrf><PmtId><TxId>1</TxId></PmtId>{amount}");
+    let unambiguous_cases = [
+        PACS008.replace("125.50", "<![CDATA[125.50]]>"),
+        PACS008.replace("<ChrgBr>", "<!-- 9000 --><ChrgBr>").replace("Order ", "Order<!----> "),
+        add_element(PACS008, &(underlying + "</UndrlygCstmrCdtTrf>")),
+        wrap(&format!("<UETR>{UETR}</UETR><Queue>1</Queue>")),
+        add_element(PACS008, &quote("<EndToEndId>ORDER-4471</EndToEndId>")),
+        declare("utf-16") + body,
+        declare("ISO-8859-1") + body,
+        declare("windows-1252") + "<Invoice/>",
+    ];
+    assert_eq!(unambiguous_cases.map(|x| find_contradictions(x.into())), [[None; 2]; _]);
+}
+
+#[test]
+fn a_reservation_is_withheld_if_its_answer_could_select_another_payment() {
+    let (uetr, other_id) = (UETR.parse().unwrap(), derive_transfer_id("ORDER-4471"));
+    let other_sender = PACS008.replace("BKAAZZ00", "BKACZZ00");
+    let other_debtor = replace_element(PACS008, "DbtrAgt", &format_agent("DbtrAgt", "BKACZZ00"));
+    for (transfer, expected) in [
+        (build_transfer(other_id, AMOUNT, PACS008), Some(References)),
+        (build_transfer(uetr, AMOUNT, other_sender), Some(Sender)),
+        (build_transfer(uetr, AMOUNT, other_debtor), Some(Sender)),
+        (build_transfer(derive_return_id("OTHER"), 12_000, PACS004), Some(References)),
+    ] {
+        assert_eq!(find_contradiction(transfer, true), expected);
+    }
+    // This debtor could still register any element.
+    let fixture = Fixture::with_options(Options::default());
+    let content = deliver_transfer(&fixture, build_transfer(uetr, AMOUNT, PACS008), true);
+    assert_eq!(content.payload, Err(References.into()));
+}
+
+#[test]
+fn an_immediate_payment_has_only_references_that_identify_it() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    for (id, expected) in [(UETR.parse().unwrap(), Some(UETR)), (TransferId::now_v7(), None)] {
+        let content = deliver_transfer(&fixture, build_transfer(id, AMOUNT, PACS008), false);
+        assert_eq!(content.payload.unwrap(), PACS008);
+        assert_eq!(content.references.uetr.as_deref(), expected);
+    }
+}
+
+/// The bank would read the earlier payment's ACSC as that of a later one with the same `TxId`.
+#[test]
+fn only_the_registered_element_selects_an_incoming_payment() {
+    let rejection = include_str!("../../../../examples/messages/pacs002.xml");
+    let acceptance = replace_element(&rejection.replace("RJCT", "ACCP"), "StsRsnInf", "");
+    let uetr = UETR.parse().unwrap();
+    let transfer = build_transfer(uetr, AMOUNT, "").with_keys(vec![derive_transfer_id("TX-1")]);
+    let by_uetr = format!("UETR={UETR}");
+    let fixture = Fixture::new(IdElement::Uetr);
+    let message = PACS008.replace("<UETR>", "<TxId>TX-1</TxId><UETR>");
+    let transaction = &pelham_iso20022::Message::parse(message.as_bytes()).unwrap().transactions[0];
+    let transfer =
+        transfer.with_reference_hashes(transaction.compute_reference_hashes(DEBTOR, uetr));
+    open_payment(&fixture, transfer.clone(), Mode::TwoPhase);
+    let cases = [(&*by_uetr, "ACSC"), ("TxId=TX-1", "PDNG")];
+    fixture.assert_statuses(CREDITOR, cases.map(|(x, code)| (name_original(&acceptance, x), code)));
+    let agents = format_agent("DbtrAgt", "BKAAZZ00") + &format_agent("CdtrAgt", "BKABZZ00");
+    let request =
+        PACS028.replace("</TxInf>", &format!("<OrgnlTxRef>{agents}</OrgnlTxRef></TxInf>"));
+    fixture.assert_statuses(CREDITOR, cases.map(|(x, code)| (name_original(&request, x), code)));
+    fixture.assert_statuses(DEBTOR, cases.map(|(x, _)| (name_original(&request, x), "ACSC")));
+    let is_found_by_key = |member| {
+        let id = derive_transfer_id("TX-1");
+        fixture.run_session(member, async |x| find_payment(x, DEBTOR, id).await.unwrap().is_some())
+    };
+    assert_eq!([DEBTOR, CREDITOR].map(is_found_by_key), [true, false]);
+
+    let fixture = Fixture::with_elements([IdElement::Uetr, IdElement::TransactionId]);
+    open_payment(&fixture, transfer, Mode::TwoPhase);
+    let with_type = format!("pacs.008=EXAMPLE-0008 {by_uetr}");
+    let cases = [(&*with_type, "ACSC"), (&*by_uetr, "PDNG")];
+    fixture.assert_statuses(CREDITOR, cases.map(|(x, code)| (name_original(&acceptance, x), code)));
+}
