@@ -180,7 +180,7 @@ def load_genesis(path: Path) -> JsonObject:
     """Raises UnverifiableError for a malformed file, which says nothing about the receipt."""
     try:
         genesis = load_document(path)
-        require_condition(genesis["format_version"] in (1, 2), "format_version is not 1 or 2")
+        require_condition(genesis["format_version"] in (1, 2, 3), "format_version is not 1, 2 or 3")
         min_member_count = 3 * genesis["byzantine_count"] + 2 * genesis["silenced_count"] + 1
         require_condition(len(genesis["members"]) >= min_member_count, "members is too short")
         compute_network_id(genesis)
@@ -240,7 +240,7 @@ def compute_network_id(genesis: JsonObject) -> bytes:
     if policy and policy["other_keys"]:
         data += struct.pack("<I", len(policy["other_keys"]))
         data += b"".join(map(decode_hex, policy["other_keys"])) + bytes([policy["threshold"]])
-    if genesis["format_version"] == 2:
+    if genesis["format_version"] >= 2:
         element = genesis.get("id_element")
         data += bytes([1, ("UETR", "TxId", "EndToEndId").index(element)] if element else [0])
         keys = genesis.get("encryption_keys", {})

@@ -229,6 +229,7 @@ fn create_plan(arguments: PlanArguments) -> Result<Report, CeremonyError> {
             id_element: arguments.id_element,
             operator_encryption_keys: PublicKeyPair::collect_encryption_keys(operators),
         }),
+        genesis_format_version: Some(pelham_types::Genesis::FORMAT_VERSION),
         members: cards.collect::<Result<_, _>>()?,
     })?;
     policy::check_plan(&plan.content)?;

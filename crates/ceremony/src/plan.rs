@@ -39,6 +39,10 @@ pub struct Plan {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version_2: Option<Version2Fields>,
+    /// [`Genesis::format_version`]. Releases before 0.8.0 omit it, and refuse a plan that has it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub genesis_format_version: Option<u32>,
 }
 
 /// The fields that version 2 of the genesis adds.
@@ -77,7 +81,11 @@ impl Plan {
         encryption_keys.extend(self.iter_operator_encryption_keys());
         Genesis {
             encryption_keys,
-            format_version: if self.version_2.is_some() { Genesis::FORMAT_VERSION } else { 1 },
+            format_version: (self.genesis_format_version).unwrap_or(if self.version_2.is_some() {
+                2
+            } else {
+                1
+            }),
             name: self.name.clone(),
             is_development: false,
             byzantine_count: self.byzantine_count,
@@ -117,9 +125,12 @@ impl CheckedPlan {
                 return Err(GenesisError::UnrelatedEncryptionKey(*key).into());
             }
         }
-        let hash = match &content.version_2 {
-            None => hash_value("pelham/ceremony/plan/v1", &content),
-            Some(fields) => hash_value("pelham/ceremony/plan/v2", &(fields, &content)),
+        let hash = match (content.genesis_format_version, &content.version_2) {
+            (None, None) => hash_value("pelham/ceremony/plan/v1", &content),
+            (None, Some(fields)) => hash_value("pelham/ceremony/plan/v2", &(fields, &content)),
+            (Some(version), fields) => {
+                hash_value("pelham/ceremony/plan/v3", &(version, fields, &content))
+            }
         };
         Ok(Self { hash, content, bounds })
     }

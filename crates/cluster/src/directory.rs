@@ -40,6 +40,7 @@ impl Cluster {
             member.mesh_address.clone_from(&endpoints.mesh_address);
             member.service_address.clone_from(&endpoints.service_address);
         }
+        genesis.set_rule_version(options.rule_version);
         genesis.timing = options.timing;
         genesis.id_element = options.id_element;
         genesis.max_batch_weight = options.max_batch_weight;

@@ -2,7 +2,9 @@
 
 use std::num::NonZeroUsize;
 
-use pelham_types::{Bundle, Currency, FaultBounds, Genesis, IdElement, Timing};
+use pelham_types::{
+    Bundle, Currency, FaultBounds, Genesis, IdElement, RULE_VERSION_5, RuleVersion, Timing,
+};
 
 use crate::{Addresses, ClusterError};
 
@@ -21,6 +23,8 @@ pub struct ClusterOptions {
     pub currencies: Option<Vec<Currency>>,
     /// The element that every member has registered; `UETR` by default.
     pub id_element: Option<IdElement>,
+    /// The first rule version: the latest by default, or 4 as in a network of release 0.7.0.
+    pub rule_version: RuleVersion,
     /// Where the validators listen.
     pub addresses: Addresses,
     /// The pace of the protocol.
@@ -46,6 +50,7 @@ impl ClusterOptions {
             bounds: FaultBounds::from_validator_count(validator_count)?,
             currencies: None,
             id_element: Some(IdElement::Uetr),
+            rule_version: RULE_VERSION_5,
             addresses: Addresses::Loopback,
             timing: Timing { round_trip_ms: 1, tick_ms: 10 },
             max_batch_weight: batch_weight.clamp(min_weight, Genesis::DEFAULT_MAX_BATCH_WEIGHT),
@@ -62,6 +67,7 @@ impl ClusterOptions {
             id_element: Some(IdElement::Uetr),
             bounds: FaultBounds::from_validator_count(hosts.len())?,
             currencies: None,
+            rule_version: RULE_VERSION_5,
             addresses: Addresses::Hosts { hosts, base_port: 7400 },
             timing: Timing::from_round_trip(round_trip_ms),
             max_batch_weight: Genesis::DEFAULT_MAX_BATCH_WEIGHT,

@@ -90,9 +90,19 @@ pub struct TestValidator {
 impl TestChain {
     /// Generates a network with no blocks.
     pub fn new(validator_count: usize, seed: u64) -> Self {
+        Self::with_rule_version(validator_count, seed, pelham_types::RULE_VERSION_5)
+    }
+
+    /// Generates a network with no blocks, which starts with `rule_version`.
+    pub fn with_rule_version(
+        validator_count: usize,
+        seed: u64,
+        rule_version: pelham_types::RuleVersion,
+    ) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let bounds = FaultBounds::from_validator_count(validator_count).expect("valid bounds");
-        let keys = DevelopmentNetwork::generate(bounds, &mut rng);
+        let mut keys = DevelopmentNetwork::generate(bounds, &mut rng);
+        keys.genesis.set_rule_version(rule_version);
         let network = Arc::new(Network::new(keys.genesis.clone()).expect("a valid genesis"));
         let (ledger, index) = (Ledger::new(&network), MemoryIndex::default());
         Self {
@@ -111,7 +121,11 @@ impl TestChain {
     /// Returns a chain with the same blocks up to `height`, whose later ones are drawn from `seed`.
     /// Those blocks must not repeat a batch.
     pub fn copy_prefix(&self, height: Height, seed: u64) -> Self {
-        let mut chain = Self::new(self.network.bounds.validator_count, self.seed);
+        let mut chain = Self::with_rule_version(
+            self.network.bounds.validator_count,
+            self.seed,
+            self.network.genesis.get_rule_version(),
+        );
         chain.rng = ChaCha8Rng::seed_from_u64(seed);
         for block in &self.blocks[..height as usize] {
             chain.add_block(block.batches.iter().map(|(_, bundles)| bundles.clone()).collect());

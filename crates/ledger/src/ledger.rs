@@ -351,7 +351,7 @@ impl Ledger {
             (_, BlockVersion::V1) => {}
             (_, BlockVersion::V2 | BlockVersion::V3) => self.core.format = StateFormat::State,
             (_, BlockVersion::V4) => {
-                self.core.format = StateFormat::Rules(RuleState::new(height).into())
+                self.core.format = StateFormat::Rules(RuleState::new(height, rule_version).into())
             }
         }
         Ok(version)

@@ -10,8 +10,9 @@ use pelham_crypto::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Currency, CurrencyCode, EncryptionKeys, IdElement, MAX_OPERATOR_KEYS, MemberSet,
-    Timing, ValidatorIndex, ValidatorIndexes,
+    Bundle, Currency, CurrencyCode, EncryptionKeys, FIRST_RULE_VERSION, IdElement,
+    MAX_OPERATOR_KEYS, MemberSet, RULE_VERSION_5, RuleVersion, Timing, ValidatorIndex,
+    ValidatorIndexes,
 };
 
 /// Everything that the members agree on before the first round.
@@ -21,7 +22,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// [`Genesis::FORMAT_VERSION`], or 1 if a release before 0.7.0 planned the network.
+    /// [`Genesis::FORMAT_VERSION`], 2 if release 0.7.0 planned the network, or 1 if an earlier one did.
+    /// It selects the [first rule version](Genesis::get_rule_version).
     pub format_version: u32,
     /// The network's display name.
     pub name: String,
@@ -121,7 +123,7 @@ pub struct FaultBounds {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum GenesisError {
-    #[error("genesis format_version is {0}, but this program reads versions 1 and 2; upgrade it")]
+    #[error("genesis format_version is {0}, but this program reads versions 1 to 3; upgrade it")]
     UnsupportedVersion(u32),
     #[error(
         "id_element needs format_version 2; on this network, each member runs `pelham register`"
@@ -249,8 +251,8 @@ impl Member {
 }
 
 impl Genesis {
-    /// The version of a new network. Releases before 0.7.0 refuse it.
-    pub const FORMAT_VERSION: u32 = 2;
+    /// The version of a new network. Releases before 0.8.0 refuse it.
+    pub const FORMAT_VERSION: u32 = 3;
     /// The default for `max_batch_weight`: about 2,000 transfers of 2 KB. Each flooding author can make
     /// every validator receive this much a round, so it is no larger than peak load needs.
     pub const DEFAULT_MAX_BATCH_WEIGHT: u32 = 4096;
@@ -266,6 +268,21 @@ impl Genesis {
     /// Returns whether a release before 0.7.0 may have written entries.
     pub fn may_have_legacy_entries(&self) -> bool {
         self.format_version == 1
+    }
+
+    /// Returns the rule version of the network until its first activation.
+    pub fn get_rule_version(&self) -> RuleVersion {
+        if self.format_version < 3 { FIRST_RULE_VERSION } else { RULE_VERSION_5 }
+    }
+
+    /// Makes a new network start with `rule_version`, so that a test can run the rules of 0.7.0.
+    ///
+    /// # Panics
+    /// If no format version selects `rule_version`.
+    pub fn set_rule_version(&mut self, rule_version: RuleVersion) {
+        self.format_version =
+            if rule_version == FIRST_RULE_VERSION { 2 } else { Self::FORMAT_VERSION };
+        assert_eq!(self.get_rule_version(), rule_version, "no genesis has this rule_version");
     }
 
     /// Returns the message that `election_seed` signs.

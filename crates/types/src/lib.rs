@@ -104,7 +104,8 @@ pub use recipients::Recipients;
 #[cfg(feature = "later-release")]
 pub use rule_version::simulate_later_release;
 pub use rule_version::{
-    FIRST_RULE_VERSION, RuleActivation, RuleActivationError, RuleVersion, get_latest_rule_version,
+    FIRST_RULE_VERSION, RULE_VERSION_5, RuleActivation, RuleActivationError, RuleVersion,
+    get_latest_rule_version,
 };
 pub use state::{
     AccountActivity, ActivityProof, CertifiedBalances, LedgerState, RuleCommitment, StateProof,

@@ -15,13 +15,15 @@ pub type RuleVersion = u32;
 
 /// The rule version that the first block of version 4 activates.
 pub const FIRST_RULE_VERSION: RuleVersion = 4;
+/// The rule version of release 0.8.0. A network of an earlier release needs an activation for it.
+pub const RULE_VERSION_5: RuleVersion = 5;
 
 #[cfg(feature = "later-release")]
 static IS_LATER_RELEASE: std::sync::OnceLock<()> = std::sync::OnceLock::new();
 
 /// Returns the highest rule version that this program can execute.
 pub fn get_latest_rule_version() -> RuleVersion {
-    let latest_version = FIRST_RULE_VERSION;
+    let latest_version = RULE_VERSION_5;
     #[cfg(feature = "later-release")]
     let latest_version = latest_version + RuleVersion::from(IS_LATER_RELEASE.get().is_some());
     latest_version

@@ -37,6 +37,7 @@ fn six_members_install_keys_that_certify() {
     }
     let network = load_network(&fixture.get_path("0/genesis.json")).unwrap();
     assert!(!network.genesis.is_development);
+    assert_eq!(network.genesis_configuration.rule_version, pelham_types::RULE_VERSION_5);
     assert!(network.committee.combine_shares(&Digest::ZERO, &shares[2..]).is_some());
     let operator = ClientConfig::load(&fixture.get_path("operator/client.toml")).unwrap();
     assert_eq!(operator.load_credentials_for(network).unwrap().member, OPERATOR);

@@ -62,7 +62,7 @@ fn old_validator_refuses_an_upgraded_directory() {
 fn old_program_refuses_a_new_network() {
     let test = TestCluster::create();
     for (config, command) in [("0/validator.toml", "validator run"), ("0/client.toml", "balance")] {
-        run_released_program(&test, config, command).expect_error(2, "has format_version 2");
+        run_released_program(&test, config, command).expect_error(2, "has format_version 3");
     }
 }
 

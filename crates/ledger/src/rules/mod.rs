@@ -22,8 +22,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::hash_value;
 use pelham_types::{
-    AccountId, BlockId, BlockVersion, Bundle, Configuration, Digest, Entry, FIRST_RULE_VERSION,
-    Height, Instruction, Outcome, Posting, RuleCommitment, RuleVersion,
+    AccountId, BlockId, BlockVersion, Bundle, Configuration, Digest, Entry, Height, Instruction,
+    Outcome, Posting, RULE_VERSION_5, RuleCommitment, RuleVersion,
 };
 use prefetch_index::prefetch_index;
 
@@ -93,9 +93,9 @@ pub(crate) struct BlockResults {
 
 impl RuleState {
     /// Returns the state before the first block of version 4, which has `first_height`.
-    pub(crate) fn new(first_height: Height) -> Self {
+    pub(crate) fn new(first_height: Height, rule_version: RuleVersion) -> Self {
         Self {
-            rule_version: FIRST_RULE_VERSION,
+            rule_version,
             first_height,
             clock: LedgerClock::default(),
             day: None,
@@ -180,6 +180,14 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
 }
 
 impl<Index> BlockContext<'_, Index> {
+    /// Returns whether rule version 5 or a later one executes this block. The block that activates a
+    /// version keeps its parent's rules, although its configuration has the new one.
+    #[inline]
+    #[allow(dead_code, reason = "version 5 has no rule of its own yet")]
+    fn has_version_5(&self) -> bool {
+        self.rule_state.as_ref().is_some_and(|state| state.rule_version >= RULE_VERSION_5)
+    }
+
     /// Returns the claim of `instruction`, if that is the next one.
     fn build_claim<'b>(
         &self,

@@ -324,7 +324,7 @@ fn a_kind_that_the_rules_lack_leaves_its_id_unused() {
 fn the_first_block_of_version_4_switches_the_rules_for_good() {
     use BlockVersion::{V1, V3, V4};
     let mut fixture = Fixture::new();
-    for (id, (block_version, rule_version)) in (0..).zip([(V3, 3), (V4, 4), (V3, 4), (V1, 4)]) {
+    for (id, (block_version, rule_version)) in (0..).zip([(V3, 3), (V4, 5), (V3, 5), (V1, 5)]) {
         fixture.block_version = block_version;
         let bundle = build_bundle(id, OPERATOR, AccountId(0), 1);
         let execution = fixture.execute_block(0, &[convert_to_legacy(bundle.clone()), bundle]);

@@ -30,8 +30,7 @@ pub use self::{
 };
 use crate::{
     AccountId, Administrators, ClientKeys, CommitteeState, Currency, CurrencyCode, EncryptionKeys,
-    Entry, FIRST_RULE_VERSION, Genesis, Height, IdElements, Member, OPERATOR, Outcome, RuleVersion,
-    Timing,
+    Entry, Genesis, Height, IdElements, Member, OPERATOR, Outcome, RuleVersion, Timing,
 };
 
 /// The accounts' default limits on open payments sum to at most this.
@@ -151,7 +150,7 @@ impl Configuration {
             supervisor: None,
             timing: None,
             committee: CommitteeState::from_genesis(genesis),
-            rule_version: FIRST_RULE_VERSION,
+            rule_version: genesis.get_rule_version(),
             encryption_keys: genesis.encryption_keys.clone(),
             cutovers: Vec::new(),
             directory: Directory::default(),

@@ -105,3 +105,13 @@ proptest! {
         prop_assert_eq!(currency.parse_amount(&currency.format_amount(amount)), Ok(amount));
     }
 }
+
+#[test]
+fn format_version_selects_the_first_rule_version_and_the_network_id() {
+    let genesis = generate_genesis();
+    let networks = [1, 2, genesis.format_version].map(|format_version| {
+        Network::new(Genesis { format_version, id_element: None, ..genesis.clone() }).unwrap()
+    });
+    assert_eq!(networks.each_ref().map(|x| x.genesis_configuration.rule_version), [4, 4, 5]);
+    assert_ne!(networks[1].id, networks[2].id);
+}

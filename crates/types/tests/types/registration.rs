@@ -72,7 +72,7 @@ fn operators_register_an_element_only_for_a_new_account() {
 
 #[test]
 fn extensions_precede_the_released_encoding_and_have_one_encoding() {
-    let genesis = create_genesis(Some(IdElement::Uetr));
+    let genesis = Genesis { format_version: 2, ..create_genesis(Some(IdElement::Uetr)) };
     let registered = Configuration::from_genesis(&genesis);
     let unregistered = Configuration::from_genesis(&Genesis { id_element: None, ..genesis });
     let [extended, released] = [&registered, &unregistered].map(wire::to_bytes);
