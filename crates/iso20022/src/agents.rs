@@ -50,6 +50,9 @@ const NATIONAL_SYSTEMS: [(&str, RangeInclusive<usize>); 27] = [
     ("USPID", 4..=4),
     ("ZANCC", 6..=6),
 ];
+/// The roles before the instructing agent. Versions before 07 have one unnumbered `PrvsInstgAgt`.
+const PREVIOUS_ROLES: [&str; 6] =
+    ["Dbtr", "DbtrAgt", "PrvsInstgAgt", "PrvsInstgAgt1", "PrvsInstgAgt2", "PrvsInstgAgt3"];
 /// The user-assigned country code in the BICs of a development network.
 const UNASSIGNED_COUNTRY: &str = "ZZ";
 
@@ -106,6 +109,8 @@ pub(crate) struct Agents {
     debtor_count: usize,
     /// The debtor's bank, unless it is the first of `senders`.
     debtor: Option<Institution>,
+    /// Each `Dbtr`, `DbtrAgt` and `PrvsInstgAgt` that is a bank, on whose behalf the senders pay.
+    previous_agents: Vec<Institution>,
 }
 
 impl Agents {
@@ -118,7 +123,7 @@ impl Agents {
         };
         let (sender, receiver) = envelope.message_type.get_agent_names();
         let (senders, receivers) = (parse_roles(sender, "Fr"), parse_roles(receiver, "To"));
-        Self { senders, receivers, chain: Vec::new(), debtor_count: 0, debtor: None }
+        Self { senders, receivers, ..Self::default() }
     }
 
     /// Puts the sender and the receiver that the transaction `element` names before the others.
@@ -191,6 +196,7 @@ impl Agents {
         creditors: Vec<Institution>,
     ) -> Result<Self, Rejection> {
         let parse = |role| Institution::parse(parent?, role);
+        self.previous_agents = PREVIOUS_ROLES.into_iter().filter_map(parse).collect();
         if !has_role(&self.senders, "InstgAgt") {
             self.senders.splice(..0, debtor);
         } else {
@@ -275,14 +281,16 @@ impl Agents {
         })
     }
 
-    /// Returns the directory's entry of the debtor's bank, if `signer` settles for it.
-    pub fn find_indirect_debtor<'a>(
+    /// Iterates over the directory's entries of `signer` for any identifier of any bank that precedes it.
+    pub fn iter_indirect_debtors<'a>(
         &self,
         routing: Routing<'a>,
         signer: AccountId,
-    ) -> Option<&'a DirectoryEntry> {
-        let mut agents = self.debtor.iter().chain(&self.senders);
-        agents.find_map(|agent| agent.find_in_directory(routing).filter(|x| x.member == signer))
+    ) -> impl Iterator<Item = &'a DirectoryEntry> {
+        (self.previous_agents.iter().chain(&self.senders))
+            .flat_map(move |x| [x.find_bic_entry(routing), x.find_clearing_entry(routing)])
+            .flatten()
+            .filter(move |entry| entry.member == signer)
     }
 
     /// Returns the agent after the signer. A signer that is not in the chain follows `DbtrAgt`, and
@@ -394,16 +402,26 @@ impl Institution {
         Ok(member.or_else(|| Some(self.find_in_directory(routing)?.member)))
     }
 
+    /// A BIC decides, as it does among the members.
+    fn find_in_directory<'a>(&self, routing: Routing<'a>) -> Option<&'a DirectoryEntry> {
+        match self.bic {
+            Some(_) => self.find_bic_entry(routing),
+            None => self.find_clearing_entry(routing),
+        }
+    }
+
+    fn find_bic_entry<'a>(&self, routing: Routing<'a>) -> Option<&'a DirectoryEntry> {
+        routing.find_entry(self.bic.as_ref()?)
+    }
+
     /// A clearing id is unique only within its system, so the directory has it as `SYSTEM/ID` if the
     /// message names a system other than the network.
-    fn find_in_directory<'a>(&self, routing: Routing<'a>) -> Option<&'a DirectoryEntry> {
-        let network_name = &routing.configuration.network_name;
-        let system = self.clearing_system.as_ref().filter(|x| *x != network_name);
-        let identifier = match (&self.bic, system, &self.clearing_id) {
-            (None, Some(system), Some(id)) => &format!("{system}/{id}"),
-            (bic, _, id) => bic.as_ref().or(id.as_ref())?,
-        };
-        routing.find_entry(identifier)
+    fn find_clearing_entry<'a>(&self, routing: Routing<'a>) -> Option<&'a DirectoryEntry> {
+        let (id, network_name) = (self.clearing_id.as_ref()?, &routing.configuration.network_name);
+        match self.clearing_system.as_ref().filter(|system| *system != network_name) {
+            Some(system) => routing.find_entry(&format!("{system}/{id}")),
+            None => routing.find_entry(id),
+        }
     }
 
     /// A BIC is unique worldwide and a clearing id only within its system, so the BIC decides.

@@ -196,16 +196,15 @@ impl Transaction {
         self.period.as_ref().map_err(Rejection::clone)?.check_time(now_ms)
     }
 
-    /// Checks `payment` against the directory's limit for its debtor's bank, if `signer` settles for that.
+    /// Checks `payment` against the directory's limit for each earlier bank for which `signer` settles.
     pub fn check_participant_limit(
         &self,
         routing: Routing,
         signer: AccountId,
         &Payment { currency, amount, .. }: &Payment,
     ) -> Result<(), Rejection> {
-        let agents = self.agents.as_ref().ok();
-        let entry = agents.and_then(|agents| agents.find_indirect_debtor(routing, signer));
-        entry.map_or(Ok(()), |entry| check_participant_limit(entry, currency, amount))
+        (self.agents.iter().flat_map(|agents| agents.iter_indirect_debtors(routing, signer)))
+            .try_for_each(|entry| check_participant_limit(entry, currency, amount))
     }
 
     /// Returns the Unix time before which the transaction must not settle, or 0.

@@ -3,6 +3,7 @@
 mod chains;
 mod envelopes;
 mod messages;
+mod participant_limits;
 mod reports;
 mod rules;
 mod stored_formats;

@@ -58,7 +58,7 @@ pub struct CheckOptions<'a> {
     pub decimal_mark: Option<DecimalMark>,
     /// Accepts ids that a spreadsheet may have rewritten, such as `42`.
     pub has_intact_ids: bool,
-    /// Refuses a first or last row that is the sum of the others.
+    /// Refuses a row that may be a total or a subtotal.
     pub may_have_totals: bool,
     /// The usage of each column that is not standard.
     pub declared_columns: &'a DeclaredColumns,
@@ -188,7 +188,7 @@ fn check_rows(
     options: &CheckOptions,
     problems: &mut Problems,
 ) -> Result<Spool<CheckedRow>, FileError> {
-    let (mut marks, mut totals) = (MarkUsage::default(), TotalCheck::default());
+    let (mut marks, mut totals) = (MarkUsage::default(), TotalCheck::new(options.may_have_totals));
     let mut writer = SpoolWriter::create()?;
     while let Some(record) = table.read_record()? {
         match check_record(&record, &table.header, options, &mut marks, &mut totals) {
@@ -205,7 +205,7 @@ fn check_rows(
     if options.decimal_mark.is_none() {
         marks.report_conflicts(table.header.delimiter, problems);
     }
-    totals.check_outer_rows(options.may_have_totals, problems);
+    totals.check_first_rows(problems);
     Ok(writer.finish_writing()?)
 }
 
@@ -254,7 +254,7 @@ impl fmt::Display for Problems {
         // No remedy may change an id: in a file that is partly paid, that row would pay again.
         if self.has_ambiguous_id {
             formatter.write_str(
-                "\nA spreadsheet rewrites ids, such as 0042 to 42, and a rewritten id pays again. So \
+                "\nA spreadsheet rewrites ids, such as 0042 to 42, and a rewritten id can pay again. So \
                  only a hyphenated UUID or an upper-case id such as INV-2027-001 is accepted by \
                  default. If these ids are exactly those of the source system, pass --intact-ids or \
                  set intact_ids = true under [csv] in client.toml. Do not edit the id of a row that \

@@ -10,7 +10,7 @@ use pelham_types::input::{Notation, parse_deadline, parse_transfer_id};
 use super::{
     CheckOptions,
     columns::{ColumnUsage, convert_to_nfc},
-    id::derive_key,
+    id::derive_keys,
     table::Row,
 };
 use crate::settlement::build_transfer;
@@ -32,7 +32,7 @@ impl CheckedRow {
         let transfer = build_transfer(self.payment, self.payload.clone().into(), self.deadline_ms);
         Transfer { has_indirect_creditor: self.has_indirect_creditor, ..transfer }
             .with_reference(&self.reference)
-            .with_keys(derive_key(&self.reference, &self.payment))
+            .with_keys(derive_keys(&self.reference, &self.payment))
     }
 }
 

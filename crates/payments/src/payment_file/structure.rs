@@ -5,7 +5,7 @@
 
 use pelham_iso20022::Routing;
 use pelham_types::{
-    Configuration, Currency,
+    Configuration, Currency, CurrencyCode, Instruction,
     input::{DecimalMark, Notation, parse_amount},
 };
 
@@ -42,10 +42,17 @@ pub(super) fn check_structure(
     check_comment_mark(record, header, options)?;
     check_quoting(record, header, options.routing)?;
     check_width(row)?;
-    find_split_amount(row, options).map_or(Ok(()), |amount| {
-        Err(format!(
-            "the amount may be {amount:?}, split at its comma; put the amount in double quotes"
-        ))
+    let mut columns = header.columns.iter().enumerate().filter(|_| header.delimiter == b',');
+    columns.try_for_each(|(index, column)| {
+        let is_free_text = column.usage != ColumnUsage::Standard || column.name == "payload";
+        let is_checked = is_free_text || column.name == "amount";
+        let number = is_checked.then(|| find_split_number(row, index, is_free_text, options));
+        number.flatten().map_or(Ok(()), |number| {
+            let name = &column.name;
+            Err(format!(
+                "the {name} may be {number:?}, split at its comma; put the {name} in double quotes"
+            ))
+        })
     })
 }
 
@@ -111,32 +118,50 @@ fn check_width(Row { header, fields }: Row) -> Result<(), String> {
     }
 }
 
-/// Returns the amount field joined with those after it, if the row is another payment that way. A
-/// row may omit its last fields, so the field count does not reveal an unquoted `1,250.50`.
-fn find_split_amount(row: Row, options: &CheckOptions) -> Option<String> {
+/// Returns the field `start` joined with those after it, if they form a number, and the row is another payment
+/// that way. A row may omit its last fields, so the field count does not reveal an unquoted `1,250.50`.
+/// Only [`parse_payment`] checks a column that is not `is_free_text`.
+fn find_split_number(
+    row: Row,
+    start: usize,
+    is_free_text: bool,
+    options: &CheckOptions,
+) -> Option<String> {
     let Row { header, fields } = row;
-    let start = header.find_column("amount").filter(|_| header.delimiter == b',')?;
     let is_unquoted = |field: &&Field| field.quoting == Quoting::Unquoted;
-    let mut amount = String::from_utf8_lossy(&fields.get(start).filter(is_unquoted)?.value);
+    let mut number = String::from_utf8_lossy(&fields.get(start).filter(is_unquoted)?.value);
     let continuations = (fields[start + 1..].iter().take(MAX_AMOUNT_FIELD_COUNT))
         .take_while(|field| is_unquoted(field) && starts_with_digit(field));
     for (end, field) in (start + 2..).zip(continuations) {
         let continuation = String::from_utf8_lossy(&field.value);
-        let value = format!("{amount},{}", extract_digits(continuation.trim())?).into();
-        let joined = Field { value, quoting: Quoting::Unquoted };
+        let value = format!("{number},{}", extract_digits(continuation.trim())?);
+        number = format!("{number},{continuation}").into();
+        if is_free_text && !is_labelled_number(&value) {
+            continue;
+        }
+        let joined = Field { value: value.into(), quoting: Quoting::Unquoted };
         let joined = [&fields[..start], &[joined], &fields[end..]].concat();
-        amount = format!("{amount},{continuation}").into();
         let is_other_payment = |mark| {
             let marked = CheckOptions { decimal_mark: Some(mark), ..*options };
             let parse = |row, options| parse_payment(row, options).ok().map(|(payment, _)| payment);
-            parse(Row { header, fields: &joined }, &marked)
+            // The mark of a number in another column says nothing about the amount's.
+            parse(Row { header, fields: &joined }, if is_free_text { options } else { &marked })
                 .is_some_and(|x| parse(row, options) != Some(x))
         };
         if is_other_payment(DecimalMark::Point) || is_other_payment(DecimalMark::Comma) {
-            return Some(amount.into());
+            return Some(number.into());
         }
     }
     None
+}
+
+/// Returns whether `text` is a number of any precision, after a sign, a currency symbol or a currency code.
+fn is_labelled_number(text: &str) -> bool {
+    let number = text.trim_start_matches(|character: char| !character.is_ascii_digit());
+    let label = text[..text.len() - number.len()].trim();
+    let currency = Currency { code: Instruction::NO_CURRENCY, exponent: 4 };
+    (!label.contains(char::is_alphabetic) || label.parse::<CurrencyCode>().is_ok())
+        && is_number(number, currency)
 }
 
 fn starts_with_digit(field: &Field) -> bool {

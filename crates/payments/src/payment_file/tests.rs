@@ -273,7 +273,6 @@ fn a_text_id_in_any_letter_case_has_the_released_key() {
         ("inv-1", &["9bcf0ff3-b65b-84e0-a496-88f603bf2ba3"][..]),
         ("INV-1", &["9bcf0ff3-b65b-84e0-a496-88f603bf2ba3"]),
         ("INV-2", &["96702284-8f17-868e-a915-040faab036f5"]),
-        ("0042", &[]),
         (UUID, &[]),
     ] {
         let rows = check_bytes(format!("{HEADER}{id},1,5,EUR\n"), true).unwrap();
@@ -427,4 +426,82 @@ fn a_total_or_a_comment_is_no_payment_with_any_ids() {
     for row in ["INV-3,BKABZZ00,350.50,USD", "TOTAL-7,BKABZZ00,5,EUR", "rent,2,5,EUR"] {
         assert_eq!(list_payments(format!("{HEADER}{rows}{row}\n")).len(), 3, "{row}");
     }
+}
+
+#[test]
+fn a_total_of_several_currencies_or_a_subtotal_is_no_payment() {
+    let mixed = "INV-1,BKABZZ00,1250.50,EUR\nINV-2,BKABZZ00,400,JPY\nINV-3,BKABZZ00,100,EUR\n";
+    let section = "INV-1,BKABZZ00,100.10,EUR\nINV-2,BKABZZ00,250.25,EUR\n";
+    let (single, other) = ("A-1,BKADZZ00,7,EUR\nA-2,BKADZZ00,7,EUR\n", "B-1,BKAEZZ00,9,EUR\n");
+    for (text, expected) in [
+        (format!("{mixed}TOTAL-20270110,3,1750.50,EUR\n"), "line 5: the row looks like a total"),
+        (format!("RUN-1,3,1750.50,EUR\n{mixed}"), "line 2: the row looks like a total"),
+        (format!("{mixed}INV-4,BKABZZ00,1750.50,EUR\n"), "line 5: the amount is the sum"),
+        (format!("{section}S-1,BKABZZ00,350.35,EUR\n{other}"), "line 4: the amount is the sum"),
+        (format!("{single}{section}S-1,BKABZZ00,350.35,EUR\n"), "line 6: the amount is the sum"),
+        (format!("{single}{other}SUBTOTAL-2,BKAEZZ00,9,EUR\n"), "line 5: the row looks like a"),
+    ] {
+        let text = format!("{HEADER}{text}");
+        let message = get_error(&*text);
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+        let defaults = CheckOptions::new(&CONFIGURATION, AccountId(0));
+        let options = CheckOptions { may_have_totals: false, ..defaults };
+        let is_accepted = PaymentFile::check(Cursor::new(text), &options).is_ok();
+        assert_eq!(is_accepted, expected.ends_with("the sum"), "{expected}");
+    }
+    let equal_rows = String::from_iter((0..50).map(|index| format!("A-{index},1,5,EUR\n")));
+    assert_eq!(list_payments(format!("{HEADER}{equal_rows}")).len(), 50);
+}
+
+#[test]
+fn a_comma_in_an_earlier_column_does_not_shift_its_digits_into_the_amount() {
+    let build_file = |values| format!("id,creditor,currency,note,amount,a,b\nA,1,EUR,{values}\n");
+    for values in [
+        "1,250.50,980.00",
+        "12,50,980.00,rent",
+        "1,250,000.50,980",
+        "$1,250.50,980",
+        "USD 1,250.50,980",
+        "-1,250,980",
+    ] {
+        assert!(get_error(build_file(values)).contains("line 2: the note may be"), "{values}");
+    }
+    for values in
+        ["\"1,250.50\",980", "1250.50,980,4711", "rent,980,4711", "INV-12,980,4711", "1,980,x"]
+    {
+        assert_eq!(list_payments(build_file(values))[0].amount, 98_000, "{values}");
+    }
+}
+
+#[test]
+fn ids_that_differ_only_in_notation_share_a_key() {
+    let list_keys = |id: &str| {
+        let rows = check_bytes(format!("{HEADER}\"{id}\",1,5,EUR\n"), true).unwrap();
+        rows[0].to_transfer().keys
+    };
+    let classes: [&[&str]; _] = [
+        &["42", "0042", "+0042", "42.00", "42,0"],
+        &["01.10", "1,1"],
+        &["1234567", "1 234 567", "1.234.567", "1,234,567.00", "1’234’567"],
+        &["1250", "1.250", "1,250"],
+        &["true", "TRUE"],
+        &["inv7", "INV7"],
+        &["420"],
+        &["-42"],
+        &["INV07"],
+    ];
+    let ids = classes.iter().enumerate().flat_map(|(index, x)| x.iter().map(move |id| (index, id)));
+    for (index, id) in ids.clone() {
+        for (other_index, other_id) in ids.clone() {
+            let is_shared = list_keys(id).iter().any(|key| list_keys(other_id).contains(key));
+            assert_eq!(is_shared, index == other_index, "{id} and {other_id}");
+        }
+    }
+}
+
+/// With `has_intact_ids`, nothing relates a date to the serial number that a spreadsheet saves for it.
+#[test]
+fn known_issue_an_intact_id_that_was_rewritten_as_a_date_has_another_key() {
+    let rows = check_bytes(format!("{HEADER}JAN-2027,1,5,EUR\nJan-27,1,5,EUR\n"), true).unwrap();
+    assert_ne!(rows[0].to_transfer().keys, rows[1].to_transfer().keys);
 }

@@ -50,7 +50,7 @@ pub struct Arguments {
     /// spreadsheet has rewritten then pays again.
     #[arg(long)]
     intact_ids: bool,
-    /// Pay a first or last CSV row whose amount is the sum of the others. By default it is refused, because it may be a total.
+    /// Pay a CSV row whose amount is the sum of other rows. By default it is refused, because it may be a total.
     #[arg(long)]
     no_total_rows: bool,
     /// Send this CSV column to the creditor, in a JSON payload. Repeat it for each column.

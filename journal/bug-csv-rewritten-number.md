@@ -1,0 +1,18 @@
+# With `--intact-ids`, `42` paid again after `0042`
+
+**Found** in a review, and reproduced by a model tester.
+
+**Cause.** Only a text id had a key, so the option removed a number's only protection.
+
+**Fix.** Each id but a UUID has a key: a hash of the row's values and of its id in lower case, or of its value if it is a number. Release 0.6.0 wrote guards under the same ids. Such a row now has two ledger entries.
+
+**Test.** `ids_that_differ_only_in_notation_share_a_key`.
+
+**What stays open**, with `--intact-ids` only:
+
+- A date. `JAN-2027` becomes `Jan-27`, `01/01/27` or `46388`. Three releases listed such forms, and [testers found another each time](csv-rules.md). A coarser key, such as the sorted numbers of an id, gives `2027-01-05`
+  and `2027-05-01` one key, and refuses a monthly rent for good. Test: `known_issue_an_intact_id_that_was_rewritten_as_a_date_has_another_key`.
+- A number that has lost its digits after the 15th. A key from the first 15 would refuse consecutive ids with equal values.
+- A number that 0.7.0 paid has no key.
+
+A renamed id is a second payment for any system. Outside CSV no spreadsheet rewrites an id, so `inv-1` and `INV-1` stay two payments there.
