@@ -108,13 +108,15 @@ enum Unsettled {
     },
     NoCreditorKey {
         id: TransferId,
+        /// The `--id` of a payment that the command makes. Without it, the id may be another member's.
         #[serde(skip)]
-        id_argument: String,
+        id_argument: Option<String>,
     },
     Unknown {
         id: TransferId,
+        /// The `--id` of a payment that the command makes. Without it, the id may be another member's.
         #[serde(skip)]
-        id_argument: String,
+        id_argument: Option<String>,
     },
 }
 
@@ -169,7 +171,7 @@ impl PaymentArguments {
         let reference = transfer.get_reference().map(str::to_owned);
         let submission = session.create_settler()?.begin_submission().with_terms(terms);
         let result = settle_transfer(&submission, transfer).await;
-        reporter.report_payment(&result, is_already_settled(&result), reference.as_deref())
+        reporter.report_payment(&result, reference.as_deref())
     }
 
     /// Returns the reporter for `id`, which saves the receipt in the `--receipt` file.
@@ -186,25 +188,34 @@ pub async fn settle_transfer(submission: &Submission, transfer: Transfer) -> Tra
 
 impl Reporter<'_> {
     /// Prints `result` and saves its receipt. If either fails, the exit code is [`Exit::Unknown`].
-    pub fn report_result(
-        &self,
-        result: &TransferResult,
-        already_settled: bool,
-    ) -> anyhow::Result<Exit> {
-        self.report_payment(result, already_settled, None)
+    /// The only remedy that it names is to run the same command again.
+    pub fn report_result(&self, result: &TransferResult) -> anyhow::Result<Exit> {
+        self.report_with_remedy(result, None)
     }
 
-    /// Like [`Self::report_result`]. A retry with the UUID would not send `reference`, so hints name that.
+    /// Like [`Self::report_result`] for a payment that the command makes under its `--id`. A retry with the
+    /// UUID would not send `reference`, so hints name that.
     pub fn report_payment(
         &self,
         result: &TransferResult,
-        already_settled: bool,
         reference: Option<&str>,
     ) -> anyhow::Result<Exit> {
         let id_argument = reference.and_then(quote_argument).unwrap_or_else(|| self.id.to_string());
-        self.write_result(result, already_settled, id_argument).map_err(|error| {
+        self.report_with_remedy(result, Some(id_argument))
+    }
+
+    fn report_with_remedy(
+        &self,
+        result: &TransferResult,
+        id_argument: Option<String>,
+    ) -> anyhow::Result<Exit> {
+        let command = match id_argument {
+            Some(_) => format!("`pelham lookup {}`", self.id),
+            None => "the same command".into(),
+        };
+        self.write_result(result, id_argument).map_err(|error| {
             let (id, outcome) = (self.id, get_result_name(result));
-            let context = format!("cannot report the outcome of {id}, which is {outcome}; `pelham lookup {id}` gets it again");
+            let context = format!("cannot report the outcome of {id}, which is {outcome}; {command} gets it again");
             Exit::Unknown.wrap_error(error.context(context))
         })
     }
@@ -212,8 +223,7 @@ impl Reporter<'_> {
     fn write_result(
         &self,
         result: &TransferResult,
-        already_settled: bool,
-        id_argument: String,
+        id_argument: Option<String>,
     ) -> anyhow::Result<Exit> {
         let (configuration, output, id) =
             (self.session.get_configuration(), self.session.output, self.id);
@@ -222,6 +232,7 @@ impl Reporter<'_> {
                 let saved =
                     self.receipt_file.map(|path| files::write_receipt(path, &entry.to_receipt()));
                 let transfer = TransferView::from_entry(configuration, entry);
+                let already_settled = is_already_settled(result);
                 output.print_value(&Certified { transfer, already_settled })?;
                 saved.transpose()?;
                 Ok(select_exit(entry.get_entry()))
@@ -294,12 +305,22 @@ impl fmt::Display for Unsettled {
             Self::RecordConflict { id } => {
                 write!(formatter, "conflict for id {id}: {RECORD_CONFLICT}")
             }
-            Self::NoCreditorKey { id_argument: id, .. } => write!(
+            Self::NoCreditorKey { id_argument: None, .. } => write!(
+                formatter,
+                "no_creditor_key: a creditor's key is revoked, and nothing was paid; run the same \
+                 command again once the key is replaced"
+            ),
+            Self::Unknown { id, id_argument: None } => write!(
+                formatter,
+                "unknown: no certified outcome of {id} has arrived, and the command may still take effect\n\
+                 check that a quorum of validators is reachable, and run the same command again"
+            ),
+            Self::NoCreditorKey { id_argument: Some(id), .. } => write!(
                 formatter,
                 "no_creditor_key: the creditor's key is revoked, and nothing was paid; repeat the \
                  payment with --id {id} once the key is replaced"
             ),
-            Self::Unknown { id_argument: id, .. } => write!(
+            Self::Unknown { id_argument: Some(id), .. } => write!(
                 formatter,
                 "unknown: no certified outcome has arrived, and the transfer may still settle\n\
                  check that a quorum of validators is reachable, and repeat the payment with \

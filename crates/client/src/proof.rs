@@ -114,6 +114,12 @@ impl CertifiedEntry {
         Self { is_own: first.is_own, first_entry: Some(first.into()), ..self }
     }
 
+    /// Returns this completion as the result of the submission whose answer or cancellation has the
+    /// entry `request`. It is [own](Self::is_own) only if that submission has ended the payment.
+    pub fn with_ending_request(self, request: &Self) -> Self {
+        Self { is_own: request.is_own && request.get_outcome() == Outcome::Recorded, ..self }
+    }
+
     /// Returns the entry's height and position.
     pub fn get_cursor(&self) -> Cursor {
         Cursor { height: self.get_header().height, position: self.range.positions[self.index] }

@@ -38,7 +38,8 @@ pub struct LiquidityTransfer {
     currency: Option<String>,
     /// `CdtrAcct` and `DbtrAcct`, if they have the form of a ledger account.
     accounts: [Option<(AccountId, String)>; 2],
-    period: Period,
+    /// Also holds the rejection of a copy or an advice.
+    period: Result<Period, Rejection>,
     agents: Agents,
 }
 
@@ -64,7 +65,6 @@ impl Funding {
 impl LiquidityTransfer {
     pub(crate) fn parse(envelope: Envelope) -> Result<Self, Rejection> {
         envelope.check_content().and_then(|()| check_structure(&envelope))?;
-        crate::method::check_group_method(&envelope)?;
         let require_element = |path: &str| {
             envelope
                 .body
@@ -94,7 +94,9 @@ impl LiquidityTransfer {
             amount: get_text(amount).unwrap_or_default(),
             currency: amount.get_currency().map(str::to_owned),
             accounts: ["CdtrAcct/Id/Othr/Id", "DbtrAcct/Id/Othr/Id"].map(parse_account),
-            period: Schedule::parse_group(&envelope)?.add_limits(element)?.into_period()?,
+            period: crate::method::check_group_method(&envelope).and_then(|()| {
+                Schedule::parse_group(&envelope)?.add_limits(element)?.into_period()
+            }),
             agents: Agents::parse_group(&envelope),
             name: envelope.name,
         })
@@ -105,12 +107,17 @@ impl LiquidityTransfer {
         References { end_to_end_id: Some(self.reference.clone()), ..References::default() }
     }
 
-    /// Returns the change that `signer`, the operator or the account's owner, asks for at `now_ms`.
+    /// Checks that the message instructs this ledger to make its funding at `now_ms`.
+    pub fn check_conditions(&self, now_ms: u64) -> Result<(), Rejection> {
+        self.period.as_ref().map_err(Rejection::clone)?.check_time(now_ms).map(drop)
+    }
+
+    /// Returns the change that `signer`, the operator or the account's owner, describes. Only
+    /// [`Self::check_conditions`] tells whether it may be made.
     pub fn resolve_funding(
         &self,
         configuration: &Configuration,
         signer: AccountId,
-        now_ms: u64,
     ) -> Result<Funding, Rejection> {
         let ((member, code), sign) = match &self.accounts {
             [Some(account), None] => (account, 1),
@@ -136,7 +143,6 @@ impl LiquidityTransfer {
             let detail = format!("the amount is in {stated}, but the account is in {code}");
             return Err(Rejection::new(Reason::UnknownCurrency, detail));
         }
-        self.period.check_time(now_ms)?;
         let notation = pelham_types::input::Notation::XmlDecimal;
         let (currency, amount) =
             parse_positive_amount(configuration, code, &self.amount, notation)?;
@@ -160,7 +166,9 @@ pub(crate) fn write_receipt(
         }
         (_, Some(Status::Settled { location, time_ms, .. })) => {
             let (location, time) = (format_ledger_reference(*location), format_time(*time_ms));
-            ("ACSC", format!("booked at {location} on {time}"))
+            let is_repeat = transaction.is_some_and(|item| item.is_repeat);
+            let note = if is_repeat { "; already settled; nothing was booked again" } else { "" };
+            ("ACSC", format!("booked at {location} on {time}{note}"))
         }
         (_, Some(Status::Open { .. })) => {
             ("ACSP", "the request awaits the operator's answer; nothing is booked yet".into())

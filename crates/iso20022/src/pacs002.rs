@@ -84,7 +84,7 @@ pub struct TransactionStatus {
     pub original: Option<Original>,
     /// The business date of a settlement, in days since 1970-01-01, if the network has a cut-over.
     pub business_date: Option<u32>,
-    /// Present in the answer to a pacs.028 or a pacs.002.
+    /// Present in the answer to a pacs.028 or a pacs.002, and in a streamed report. Those have no group status.
     pub inquiry: Option<Box<Inquiry>>,
     /// Present while a camt.050 needs several operators' approvals.
     pub proposal: Option<Box<pelham_types::ProposedAction>>,
@@ -171,12 +171,12 @@ impl Original {
 
 impl StatusReport {
     /// Returns the group status. The message's rules forbid PDNG beside a rejected transaction and
-    /// RJCT beside a pending one, and PART needs an accepted one, so that mix has none.
+    /// RJCT beside a pending one, and PART needs a settled one, so a rejection beside others has none.
     pub fn get_group_code(&self) -> Option<&'static str> {
         match STATUS_CODES.map(|code| self.count_transactions(code) > 0) {
-            [false, false, false, true, true] => None,
             [false, false, false, false, _] => Some("RJCT"),
-            [.., true] => Some("PART"),
+            [true, .., true] => Some("PART"),
+            [false, .., true] => None,
             [.., true, false] => Some("PDNG"),
             [_, _, true, ..] => Some("ACSP"),
             [_, true, ..] => Some("ACTC"),

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use pelham_types::{
-    AccountId, Currency, DirectoryEntry, MAX_PAYLOAD_BYTES,
+    AccountId, Configuration, Currency, DirectoryEntry, MAX_PAYLOAD_BYTES,
     input::{MemberError, parse_member},
 };
 
-use crate::{Reason, Rejection, Routing};
+use crate::{Reason, Rejection, Routing, Transaction};
 
 /// The length of `MmbId`.
 const MAX_CLEARING_ID_LENGTH: usize = 35;
@@ -75,6 +75,13 @@ impl<'a> Parties<'a> {
             ..=MAX_PAYLOAD_BYTES => Ok(payload),
             length => Err(format!("the payload has {length} bytes; the limit is 65536")),
         }
+    }
+}
+
+impl Transaction {
+    /// Returns whether the debtor is a member other than `signer`, whatever the directory has.
+    pub fn names_other_debtor(&self, configuration: &Configuration, signer: AccountId) -> bool {
+        (self.agents.as_ref()).map_or(true, |x| x.names_other_debtor(configuration.into(), signer))
     }
 }
 

@@ -64,6 +64,12 @@ pub trait Ledger: Sync {
         min_height: Height,
     ) -> impl Future<Output = Result<CertifiedEntry, Unavailable>> + Send;
 
+    /// Looks up the completion of `first` after a wait for it has ended, also past the request's deadline.
+    fn find_late_completion(
+        &self,
+        first: &CertifiedEntry,
+    ) -> impl Future<Output = Result<Option<CertifiedEntry>, Unavailable>> + Send;
+
     /// Returns the entry at `location`, if the member is its debtor or creditor. For a completion, that
     /// is its first entry.
     fn find_entry_at(

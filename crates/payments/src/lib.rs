@@ -4,7 +4,8 @@
 //! | --- | --- |
 //! | [`message`] | carries out an ISO 20022 message and builds its pacs.002 |
 //! | [`payment_file`] | checks and settles a CSV file |
-//! | `terms`, [`open_payments`], `reservations` | two phases, the queue, links and funding requests |
+//! | `terms`, [`open_payments`], `reservations` | two phases, the queue and links |
+//! | `answers`, `funding`, `operation` | the whole result of an answer, a funding or an approval |
 //! | `content` | compares a payload with its entry, before a bank gets it |
 //! | `resolution` | the final outcome of an id, without paying |
 //! | [`settlement`], `links` | results, as all interfaces report them |
@@ -16,17 +17,20 @@
 
 #![forbid(unsafe_code)]
 
+mod answers;
 mod booking;
 mod configuration_check;
 mod content;
 mod content_queue;
 mod duplicates;
+mod funding;
 mod heights;
 mod ledger;
 mod legacy;
 mod links;
 pub mod message;
 pub mod open_payments;
+mod operation;
 pub mod payment_file;
 mod registration;
 mod reservations;
@@ -39,13 +43,16 @@ mod submission;
 mod terms;
 mod totals;
 
+pub use answers::{Answer, submit_answers};
 pub use booking::{build_booking, find_business_date};
 pub use configuration_check::MAX_CONFIGURATION_AGE;
 pub use content::{CheckedContent, PayloadError, check_content, is_answerable};
 pub use duplicates::find_duplicates;
+pub use funding::{finish_approved_action, get_reported_id, submit_funding};
 pub use heights::HeightTracker;
 pub use ledger::{Ledger, Unavailable};
 pub use links::{UNSEARCHABLE_REFERENCES, get_linked_id, lookup_reference};
+pub use operation::{OperationResult, PROPOSAL_LIFETIME_MS};
 pub use resolution::{ResolveError, resolve_id};
 pub use settlement::OutcomeCounts;
 pub use spreadsheet::escape_formula;

@@ -3,22 +3,13 @@
 //! Whatever becomes of an answer or a cancellation, its result is the payment's own outcome. So a
 //! repeated, late or concurrent one needs no case of its own.
 
-use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Mode, Transfer, TransferResult};
-use pelham_iso20022::Funding;
 use pelham_types::{
-    AccountId, Action, Kind, Link, LinkLeg, MAX_LINK_LEGS, OPERATOR, Outcome, ProposedAction,
-    ReasonCode, Role, TransferId,
+    AccountId, Kind, Link, LinkLeg, MAX_LINK_LEGS, Outcome, ReasonCode, Role, TransferId,
 };
 
-use crate::{
-    Ledger, Unavailable,
-    links::{find_conflicting_payment, find_keyed_entry},
-    terms::select_waiting_timeout,
-};
-
-/// The time for which a proposal is valid.
-pub const PROPOSAL_LIFETIME_MS: u64 = 3_600_000;
+pub(crate) use crate::operation::build_proposal;
+use crate::{Ledger, Unavailable, links::find_keyed_entry, terms::select_waiting_timeout};
 
 /// Returns the completion of `entry` if that is an open payment's first entry and has one, and
 /// otherwise `entry`.
@@ -38,21 +29,52 @@ pub(crate) async fn find_latest_entry(
 }
 
 /// Replaces an open payment's result by its final one, if it has one or the terms wait for it.
-///
-/// It stays open only if this request has opened it, or a read has shown it open. The payment of a retry
-/// may have ended long ago.
 pub async fn finish_open_payment(ledger: &impl Ledger, result: TransferResult) -> TransferResult {
-    let TransferResult::Open(mut latest) = result else { return result };
-    if !latest.is_own() {
-        let Ok(entry) = Box::pin(find_latest_entry(ledger, latest)).await else {
-            return TransferResult::Unknown;
-        };
-        latest = entry;
+    match refresh_open_payment(ledger, result).await {
+        TransferResult::Open(first) if ledger.get_terms().waits_for(first.get_entry()) => {
+            Box::pin(wait_for_open_payment(ledger, &first)).await
+        }
+        result => result,
     }
-    if !latest.get_outcome().is_final() && ledger.get_terms().waits_for(latest.get_entry()) {
-        latest = Box::pin(ledger.wait_for_completion(&latest, 0)).await.unwrap_or(latest);
+}
+
+/// Replaces an open payment's result by its current one, unless this request has just opened it. The
+/// payment of a retry may have ended long ago.
+pub(crate) async fn refresh_open_payment(
+    ledger: &impl Ledger,
+    result: TransferResult,
+) -> TransferResult {
+    match result {
+        TransferResult::Open(first) if !first.is_own() => {
+            convert_latest_entry(Box::pin(find_latest_entry(ledger, first)).await)
+        }
+        result => result,
     }
-    TransferResult::Certified(latest).separate_open()
+}
+
+/// Waits for the final result of the open payment `first`, or else returns [`confirm_open_payment`].
+pub(crate) async fn wait_for_open_payment(
+    ledger: &impl Ledger,
+    first: &CertifiedEntry,
+) -> TransferResult {
+    match ledger.wait_for_completion(first, 0).await {
+        Ok(completion) => TransferResult::Certified(completion),
+        Err(Unavailable) => Box::pin(confirm_open_payment(ledger, first)).await,
+    }
+}
+
+/// Returns the result of `first` after a wait for it has ended. That is no evidence, because the client may
+/// have been cut off, so the payment is open only if a new read shows it.
+pub(crate) async fn confirm_open_payment(
+    ledger: &impl Ledger,
+    first: &CertifiedEntry,
+) -> TransferResult {
+    let completion = ledger.find_late_completion(first).await;
+    convert_latest_entry(completion.map(|entry| entry.unwrap_or_else(|| first.clone())))
+}
+
+fn convert_latest_entry(latest: Result<CertifiedEntry, Unavailable>) -> TransferResult {
+    latest.map_or(TransferResult::Unknown, |entry| TransferResult::Certified(entry).separate_open())
 }
 
 /// Returns the first entry of the payment `id` of `debtor`, if the member is one of its parties. Only its own
@@ -106,11 +128,10 @@ async fn end_payment(
     first: CertifiedEntry,
     request: Option<Transfer>,
 ) -> TransferResult {
-    let result = match request {
+    convert_latest_entry(match request {
         None => find_latest_entry(ledger, first).await,
         Some(request) => submit_ending_request(ledger, first, request).await,
-    };
-    result.map_or(TransferResult::Unknown, |entry| TransferResult::Certified(entry).separate_open())
+    })
 }
 
 /// Submits the answer or cancellation `request`, and returns the completion of its payment `first`.
@@ -132,56 +153,22 @@ async fn submit_ending_request(
         }
         result = Box::pin(ledger.submit_transfer(request.with_id(TransferId::now_v7()))).await;
     }
-    let entry = result.get_entry().ok_or(Unavailable)?;
+    wait_for_ending(ledger, &first, result.get_entry().ok_or(Unavailable)?).await
+}
+
+/// Returns the completion of `first`, whose answer or cancellation has the entry `request`.
+pub(crate) async fn wait_for_ending(
+    ledger: &impl Ledger,
+    first: &CertifiedEntry,
+    request: &CertifiedEntry,
+) -> Result<CertifiedEntry, Unavailable> {
     // A request that takes effect has the completion in its own block.
-    let min_height = if has_ended_payment(entry) { entry.get_header().height } else { 0 };
-    ledger.wait_for_completion(&first, min_height).await
+    let min_height = if has_ended_payment(request) { request.get_header().height } else { 0 };
+    Ok(ledger.wait_for_completion(first, min_height).await?.with_ending_request(request))
 }
 
 fn has_ended_payment(entry: &CertifiedEntry) -> bool {
     entry.get_outcome() == Outcome::Recorded && entry.get_entry().get_role() == Role::Answer
-}
-
-/// Returns the operator's rejection of the funding request `first` with `reason_code`, or else its
-/// acceptance, and the reference under which it is proposed. That is new, so that a proposal that is
-/// approved too late does not use up the id of the next one.
-pub fn build_answer_action(
-    first: &CertifiedEntry,
-    reason_code: Option<ReasonCode>,
-) -> (String, Action) {
-    let answer = Transfer::new_answer(first, reason_code).with_id(TransferId::now_v7());
-    (answer.id.to_string(), Action::Answer(answer.to_bare_instruction()))
-}
-
-/// Makes the operator's `funding` once for `reference`, without other operators' approvals. A member asks
-/// the operator for it, and a defunding then reserves its amount.
-pub async fn submit_funding(
-    ledger: &impl Ledger,
-    reference: &str,
-    Funding { member, currency, amount }: Funding,
-    payload: Bytes,
-) -> TransferResult {
-    let mut transfer = Transfer::new(member, currency.code, amount).with_reference(reference);
-    if ledger.get_member() != OPERATOR {
-        let timeout_ms = select_waiting_timeout(ledger.get_terms().timeout_ms, &transfer);
-        transfer = Transfer { creditor: OPERATOR, amount: -amount, ..transfer }
-            .with_mode(Mode::TwoPhase, timeout_ms);
-    }
-    let result = match ledger.submit_transfer(transfer.clone().with_payload(payload.clone())).await
-    {
-        // Without its reference, the transfer has nothing to encrypt and needs no key.
-        TransferResult::NoCreditorKey if payload.is_empty() => {
-            ledger.submit_transfer(Transfer { reference: None, ..transfer }).await
-        }
-        result => result,
-    };
-    find_conflicting_payment(ledger, result).await
-}
-
-/// Returns `action` without any approval, valid for [`PROPOSAL_LIFETIME_MS`].
-pub fn build_proposal(reference: String, action: Action, now_ms: u64) -> ProposedAction {
-    let expires_at_ms = now_ms + PROPOSAL_LIFETIME_MS;
-    ProposedAction { reference, expires_at_ms, action, approvals: Vec::new() }
 }
 
 /// The legs of one link, of all debtors.

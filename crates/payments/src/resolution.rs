@@ -11,7 +11,8 @@ use crate::{
     Ledger, Unavailable,
     links::{find_conflicting_payment, get_linked_id},
     message::list_elements,
-    open_payments::cancel_payment,
+    open_payments::{cancel_payment, wait_for_open_payment},
+    operation::needs_approvals,
     settlement::has_outcome,
 };
 
@@ -29,6 +30,11 @@ pub enum ResolveError {
          lookup {id} --debtor {debtor}` shows an incoming one"
     )]
     IncomingPayment { id: TransferId, debtor: AccountId },
+    #[error(
+        "one operator cannot use up id {0}, which has no outcome yet; approving its proposal again \
+         submits that, and gets its outcome"
+    )]
+    NeedsApprovals(TransferId),
 }
 
 /// Returns the final outcome of the member's `id`, which is closed if it had none. Never pays: a queued
@@ -46,7 +52,16 @@ pub async fn resolve_id(
             Err(Unavailable) => return Ok(TransferResult::Unknown),
         }
     }
-    Ok(match ledger.submit_transfer(Transfer::new_close(id, CloseReason::Resolved)).await {
+    let close = Transfer::new_close(id, CloseReason::Resolved);
+    let result = match needs_approvals(ledger) {
+        false => ledger.submit_transfer(close).await,
+        true => match ledger.find_entry(OPERATOR, id, 0).await {
+            Ok(Some(entry)) => ledger.compare_entry(&close, entry).await,
+            Ok(None) => return Err(ResolveError::NeedsApprovals(id)),
+            Err(Unavailable) => TransferResult::Unknown,
+        },
+    };
+    Ok(match result {
         // Without a request to compare, any payment under the id is the one that is meant.
         TransferResult::Conflict(entry) if has_outcome(&entry) => {
             resolve_result(ledger, TransferResult::Certified(entry).separate_open()).await
@@ -61,8 +76,7 @@ pub(crate) async fn resolve_result(ledger: &impl Ledger, result: TransferResult)
     if first.get_outcome() == Outcome::Queued {
         return cancel_payment(ledger, first).await;
     }
-    let completion = ledger.wait_for_completion(&first, 0).await;
-    completion.map_or(TransferResult::Open(first), TransferResult::Certified)
+    wait_for_open_payment(ledger, &first).await
 }
 
 async fn find_ambiguity(

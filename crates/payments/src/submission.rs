@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures_lite::future::or;
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use pelham_client::{
     CertifiedEntry, Client, Cursor, Lookup, Overload, PendingTransfer, ReadError, ReadOptions,
@@ -24,7 +24,7 @@ use pelham_types::{AccountId, Configuration, Header, Height, Kind, TransferId};
 use tokio::{
     sync::{OnceCell, Semaphore},
     task::coop::cooperative,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -33,7 +33,7 @@ use crate::{
     content_queue::ContentQueue,
     legacy,
     links::find_conflicting_payment,
-    open_payments::finish_open_payment,
+    open_payments::{confirm_open_payment, finish_open_payment, refresh_open_payment},
     registration::{self, Registry},
     reservations::Reservations,
     stall::WaitCounter,
@@ -47,6 +47,9 @@ pub(crate) const READ_WEIGHT: u32 = 16;
 const BLOCK_WEIGHT: u32 = 128;
 /// The most conflicts of one list of transfers whose payments are read at a time.
 const MAX_CONCURRENT_CONFLICTS: usize = 512;
+/// The most concurrent look-ups that confirm open payments after their waits, and the timeout of each.
+const MAX_LATE_LOOKUPS: usize = 128;
+const LATE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest wait for the ledger's time to reach a start that the local clock has passed.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
 const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -98,6 +101,8 @@ pub struct Submission {
 struct ReadState {
     /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
     permits: Semaphore,
+    /// The same for [`Ledger::find_late_completion`].
+    late_permits: Semaphore,
     content_queue: ContentQueue,
     block_ids: Mutex<HashMap<Height, Arc<OnceCell<BlockIds>>>>,
     /// The newest header that was read. It is locked during such a read, which callers thus share.
@@ -215,6 +220,7 @@ impl Submission {
         self.reads.get_or_init(|| {
             Box::new(ReadState {
                 permits: Semaphore::new(MAX_PENDING_LOOKUPS),
+                late_permits: Semaphore::new(MAX_LATE_LOOKUPS),
                 content_queue: ContentQueue::default(),
                 block_ids: Mutex::default(),
                 recent_header: Default::default(),
@@ -272,22 +278,27 @@ impl Submission {
 
     /// Waits for the deadline or a cancellation.
     async fn wait_for_end(&self) {
-        let cancellation = async {
-            match &self.settler.cancellation {
-                Some(token) => Box::pin(token.cancelled()).await,
-                None => pending().await,
-            }
-        };
         let deadline = async {
             while let Some(deadline) = self.get_future_deadline() {
                 sleep_until(deadline).await;
             }
         };
-        or(deadline, cancellation).await;
+        or(deadline, self.wait_for_cancellation()).await;
+    }
+
+    async fn wait_for_cancellation(&self) {
+        match &self.settler.cancellation {
+            Some(token) => Box::pin(token.cancelled()).await,
+            None => pending().await,
+        }
+    }
+
+    pub(crate) fn get_deadline(&self) -> Instant {
+        *self.deadline.lock()
     }
 
     fn get_future_deadline(&self) -> Option<Instant> {
-        Some(*self.deadline.lock()).filter(|deadline| Instant::now() < *deadline)
+        Some(self.get_deadline()).filter(|deadline| Instant::now() < *deadline)
     }
 
     /// Awaits `precondition`, which every submission needs. If that takes long,
@@ -301,7 +312,28 @@ impl Submission {
         let start_transfers = stream::iter(transfers).then(|item| self.start_transfer(item));
         let pending: Vec<_> = start_transfers.collect().await;
         let results = stream::iter(pending).map(|item| self.finish_transfer(item));
-        results.buffered(MAX_CONCURRENT_CONFLICTS).boxed().collect().await
+        let mut results: Vec<_> = results.buffered(MAX_CONCURRENT_CONFLICTS).boxed().collect().await;
+        self.wait_for_open_payments(&mut results, self.get_deadline()).await;
+        results
+    }
+
+    /// Waits until `deadline` for the ends of those open `results` that the terms wait for, all at once.
+    pub(crate) async fn wait_for_open_payments(
+        &self,
+        results: &mut [TransferResult],
+        deadline: Instant,
+    ) {
+        let waits = results.iter_mut().filter_map(|result| {
+            let TransferResult::Open(first) = &*result else { return None };
+            let first = self.terms.waits_for(first.get_entry()).then(|| first.clone())?;
+            Some(async move {
+                *result = match timeout_at(deadline, self.wait_for_completion(&first, 0)).await {
+                    Ok(Ok(completion)) => TransferResult::Certified(completion),
+                    _ => Box::pin(confirm_open_payment(self, &first)).await,
+                };
+            })
+        });
+        join_all(Vec::from_iter(waits)).await;
     }
 
     /// Returns `None` if `transfer`, which must be well formed, was not sent.
@@ -333,21 +365,18 @@ impl Submission {
             || self.get_future_deadline().is_none()
     }
 
-    /// Waits for the result of [`Self::start_transfer`]. A conflict holds the other payment.
+    /// Waits for the current result of [`Self::start_transfer`], which may be open. A conflict holds the
+    /// other payment.
     pub(crate) async fn finish_transfer(&self, pending: Option<PendingTransfer>) -> TransferResult {
-        find_conflicting_payment(self, self.wait_for_result(pending).await).await
+        let result = refresh_open_payment(self, self.wait_for_result(pending).await).await;
+        find_conflicting_payment(self, result).await
     }
 
     /// A transfer that was not sent is unknown too, because an earlier attempt may have sent it.
     async fn wait_for_result(&self, pending: Option<PendingTransfer>) -> TransferResult {
         let Some(pending) = pending else { return TransferResult::Unknown };
         let result = self.run_until_deadline(tokio::task::unconstrained(pending)).await;
-        let result = match result {
-            Some(result @ TransferResult::Open(_)) => {
-                Box::pin(finish_open_payment(self, result)).await
-            }
-            result => result.unwrap_or(TransferResult::Unknown),
-        };
+        let result = result.unwrap_or(TransferResult::Unknown);
         if let Some(entry) = result.get_entry() {
             self.settler.heights.record_header(entry.get_header());
             self.get_client().record_nonce_time(entry, self.started_at);
@@ -437,7 +466,10 @@ impl Ledger for Submission {
             let _guard = self.sending_lock.lock().await;
             self.start_transfer(transfer).await
         });
-        start.then(|pending| self.wait_for_result(pending))
+        start.then(|pending| self.wait_for_result(pending)).then(move |result| async move { match result {
+            TransferResult::Open(_) => Box::pin(finish_open_payment(self, result)).await,
+            result => result,
+        }})
     }
 
     async fn compare_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> TransferResult {
@@ -470,7 +502,26 @@ impl Ledger for Submission {
         min_height: Height,
     ) -> Result<CertifiedEntry, Unavailable> {
         let wait = self.get_client().wait_for_completion(first, min_height);
-        self.run_until_deadline(wait).await.and_then(Result::ok).ok_or(Unavailable)
+        let completion = self.run_until_deadline(wait).await.and_then(Result::ok);
+        completion.inspect(|x| self.settler.heights.record_header(x.get_header())).ok_or(Unavailable)
+    }
+
+    async fn find_late_completion(
+        &self,
+        first: &CertifiedEntry,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        let permits = &self.get_reads().late_permits;
+        let _permit = permits.acquire().await.map_err(|_| Unavailable)?;
+        let read = || self.get_client().lookup_completion(first, ReadOptions::default());
+        let lookup = timeout(LATE_LOOKUP_TIMEOUT, retry_timeouts(read)).map(Result::ok);
+        match or(self.wait_for_cancellation().map(|()| None), lookup.boxed()).await {
+            Some(Ok(Lookup::Found(completion))) => Ok(Some(completion)),
+            Some(Ok(Lookup::Absent { .. })) => Ok(None),
+            Some(Err(_)) | None => {
+                permits.close();
+                Err(Unavailable)
+            }
+        }
     }
 
     async fn find_entry_at(&self, location: Cursor) -> Result<Option<CertifiedEntry>, Unavailable> {

@@ -5,7 +5,7 @@ use pelham_iso20022::{
     BankReferences,
     camt053::{Booking, write_notification},
     format_ledger_reference,
-    pacs002::{Status, StatusReport, TransactionStatus},
+    pacs002::{Inquiry, Status, StatusReport, TransactionStatus},
 };
 use pelham_payments::{build_booking, settlement::get_status};
 use pelham_types::{AccountId, Configuration, Outcome, Role};
@@ -47,11 +47,17 @@ impl Documents {
 
 fn render_status(status: Status, booking: Booking) -> Vec<u8> {
     let Booking { location, time_ms, business_date, entry, references } = booking;
+    let mut original = references.to_references();
+    if let Some(id) = references.return_id {
+        (original.instruction_id, original.transaction_id) = (Some(id.clone()), Some(id));
+    }
+    // One entry says nothing about the other transactions of its message, so the report has no group status.
+    let (message_id, message_name) = (references.message_id, references.message_type);
     let status = TransactionStatus {
         business_date: business_date.filter(|_| entry.outcome == Outcome::Settled),
-        ..TransactionStatus::new(references.to_references(), Some(entry.instruction.id), status)
+        inquiry: Some(Inquiry { request_id: None, message_id, message_name, detail: None }.into()),
+        ..TransactionStatus::new(original, Some(entry.instruction.id), status)
     };
-    let (original_id, original_name) = (references.message_id, references.message_type);
-    let report = StatusReport { original_id, original_name, statuses: Ok(vec![status]) };
+    let report = StatusReport { original_id: None, original_name: None, statuses: Ok(vec![status]) };
     report.to_xml(&format_ledger_reference(location), time_ms)
 }

@@ -3,9 +3,7 @@
 use anyhow::ensure;
 use pelham_client::Transfer;
 use pelham_iso20022::Funding;
-use pelham_payments::{
-    Terms, check_timeout, open_payments::submit_funding, settlement::is_already_settled,
-};
+use pelham_payments::{OperationResult, Terms, check_timeout, submit_funding};
 use pelham_types::{OPERATOR, derive_transfer_id};
 
 use crate::{
@@ -67,16 +65,19 @@ pub async fn run(arguments: Arguments, direction: Direction) -> anyhow::Result<E
         );
         session.require_configuration()?;
     }
-    if session.member == OPERATOR
-        && proposal.save_if_requested(&session, &reference, &funding.to_action()).await?
-    {
-        return Ok(Exit::Success);
+    let action = funding.to_action();
+    if proposal.file.is_some() {
+        return proposal.save_proposal(&session, &reference, &action).await;
     }
     let terms = Terms { timeout_ms, wait: wait.to_option(), ..Terms::default() };
     let submission = session.create_settler()?.begin_submission().with_terms(terms);
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
     let result = submit_funding(&submission, &reference, funding, payload).await;
     drop(spinner);
-    let reporter = payment.create_reporter(&session, id);
-    reporter.report_payment(&result, is_already_settled(&result), Some(&reference))
+    match result {
+        OperationResult::Outcome(result) => {
+            payment.create_reporter(&session, id).report_payment(&result, Some(&reference))
+        }
+        _ => proposal.save_proposal(&session, &reference, &action).await,
+    }
 }

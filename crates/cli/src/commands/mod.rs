@@ -20,7 +20,7 @@ mod migrate;
 mod network;
 mod network_restart;
 mod observer;
-mod open_payments;
+pub mod open_payments;
 mod register;
 mod resolve;
 mod rules;

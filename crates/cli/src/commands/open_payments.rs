@@ -6,13 +6,11 @@ use anyhow::{Context, anyhow};
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_connector::http::parse_link;
 use pelham_payments::{
-    Submission, Terms,
-    open_payments::{
-        answer_payment, awaits_answer_of, build_answer_action, cancel_payment, find_payment,
-    },
-    settlement::is_already_settled,
+    Answer, OperationResult, Terms,
+    open_payments::{cancel_payment, find_payment},
+    submit_answers,
 };
-use pelham_types::{AccountId, Outcome, ReasonCode, TransferId, input::parse_transfer_id};
+use pelham_types::{Outcome, ReasonCode, TransferId, input::parse_transfer_id};
 
 use crate::{
     exit::Exit,
@@ -77,23 +75,22 @@ pub async fn answer_reservation(
     let debtor = session.find_member(&arguments.debtor)?;
     arguments.receipt.as_deref().map(files::check_writable).transpose()?;
     let submission = session.create_settler()?.begin_submission();
-    let first = require_payment(&submission, debtor, arguments.id).await?;
-    if awaits_answer_of(&first, session.member) {
-        let (reference, action) = build_answer_action(&first, reason_code);
-        if arguments.proposal.save_if_requested(&session, &reference, &action).await? {
-            return Ok(Exit::Success);
-        }
-    }
-    let id = first.get_entry().instruction.id;
+    let AnswerArguments { id, receipt, proposal, .. } = arguments;
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
-    let result = answer_payment(&submission, first, reason_code).await;
+    let answers = [Answer { debtor, id, reason_code }];
+    let result = submit_answers(&submission, &answers, proposal.file.is_some()).await.remove(0);
     drop(spinner);
-    let expected = if reason_code.is_some() { Outcome::Rejected } else { Outcome::Settled };
-    report_end(
-        Reporter { session: &session, id, receipt_file: arguments.receipt.as_deref() },
-        &result,
-        expected,
-    )
+    match result {
+        OperationResult::Outcome(result) => {
+            let reporter = Reporter { session: &session, id, receipt_file: receipt.as_deref() };
+            report_answer(reporter, &result, reason_code.is_some())
+        }
+        OperationResult::Proposal(proposed) => {
+            proposal.save_proposal(&session, &proposed.reference, &proposed.action).await
+        }
+        OperationResult::NotFound(cause) => Err(build_absence_error(&cause)),
+        OperationResult::Refusal(cause) => Err(anyhow!("{cause}; nothing was sent")),
+    }
 }
 
 pub async fn cancel_transfer(
@@ -101,7 +98,11 @@ pub async fn cancel_transfer(
 ) -> anyhow::Result<Exit> {
     let session = client.open_member_session().await?;
     let submission = session.create_settler()?.begin_submission();
-    let first = require_payment(&submission, session.member, id).await?;
+    let first = match find_payment(&submission, session.member, id).await {
+        Ok(Some(first)) => first,
+        Ok(None) => return Err(build_absence_error(&format!("{id} is no certified payment of this member"))),
+        Err(_) => return Err(build_absence_error("the ledger cannot be read")),
+    };
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
     let result = cancel_payment(&submission, first).await;
     drop(spinner);
@@ -125,25 +126,23 @@ pub async fn submit_link(
     let mut exits = Vec::new();
     for (id, result) in ids.into_iter().zip(&results) {
         let reporter = Reporter { session: &session, id, receipt_file: None };
-        exits.push(reporter.report_result(result, is_already_settled(result))?);
+        exits.push(reporter.report_result(result)?);
     }
     let mut failures = [Exit::Unknown, Exit::Rejected, Exit::NoPayment].into_iter();
     Ok(failures.find(|exit| exits.contains(exit)).unwrap_or(Exit::Success))
 }
 
-async fn require_payment(
-    submission: &Submission,
-    debtor: AccountId,
-    id: TransferId,
-) -> anyhow::Result<CertifiedEntry> {
-    let message = match find_payment(submission, debtor, id).await {
-        Ok(Some(first)) => return Ok(first),
-        Ok(None) => {
-            format!("member {debtor} has no certified payment {id} of which this member is a party")
-        }
-        Err(_) => "the ledger cannot be read".into(),
-    };
-    Err(Exit::Unknown.wrap_error(anyhow!("{message}; nothing was sent")))
+fn build_absence_error(cause: &str) -> anyhow::Error {
+    Exit::Unknown.wrap_error(anyhow!("{cause}; nothing was sent"))
+}
+
+/// Prints the outcome of an answered payment. The command has succeeded if that follows the answer.
+pub fn report_answer(
+    reporter: Reporter,
+    result: &TransferResult,
+    is_rejection: bool,
+) -> anyhow::Result<Exit> {
+    report_end(reporter, result, if is_rejection { Outcome::Rejected } else { Outcome::Settled })
 }
 
 /// Prints the payment's outcome. The command has succeeded if that is `expected`.
@@ -152,7 +151,7 @@ fn report_end(
     result: &TransferResult,
     expected: Outcome,
 ) -> anyhow::Result<Exit> {
-    let exit = reporter.report_result(result, false)?;
+    let exit = reporter.report_result(result)?;
     let Some(outcome) = result.get_entry().map(CertifiedEntry::get_outcome) else {
         return Ok(exit);
     };
@@ -162,5 +161,5 @@ fn report_end(
             "this command had no effect: the payment is {outcome}, not {expected}"
         ));
     }
-    Ok(Exit::from_success(outcome == expected))
+    Ok(if outcome.is_final() { Exit::from_success(outcome == expected) } else { exit })
 }

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use pelham_client::{ReadOptions, TransferResult};
-use pelham_payments::resolve_id;
-use pelham_types::{OPERATOR, TransferId, input::parse_transfer_id};
+use pelham_payments::{ResolveError, resolve_id};
+use pelham_types::{TransferId, input::parse_transfer_id};
 
 use crate::{
     exit::Exit, files, output::start_spinner, payment::Reporter, session::ClientArguments,
@@ -36,22 +36,19 @@ pub async fn run(
         return super::submit::resolve_message(&client.open_member_session().await?, &path).await;
     };
     let session = client.open_payment_session().await?;
-    anyhow::ensure!(
-        session.member != OPERATOR || session.get_configuration().operator_threshold == 1,
-        "one operator cannot use up an id; `pelham approve` submits the proposal again, and gets its outcome"
-    );
     receipt.as_deref().map(files::check_writable).transpose()?;
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
     let result = resolve_id(&session.create_settler()?.begin_submission(), id, transfer_id).await;
     drop(spinner);
-    let mut result = result.map_err(|error| {
-        anyhow::anyhow!(
+    let mut result = result.map_err(|error| match error {
+        ResolveError::NeedsApprovals(_) => error.into(),
+        _ => anyhow::anyhow!(
             "{error}; resolve a message with --message FILE, or a transfer id with --transfer-id"
-        )
+        ),
     })?;
     if let (TransferResult::Certified(entry), Some(_)) = (&mut result, &receipt) {
         *entry = super::lookup::add_opening(&session, entry, ReadOptions::default()).await;
     }
     Reporter { session: &session, id, receipt_file: receipt.as_deref() }
-        .report_result(&result, false)
+        .report_result(&result)
 }

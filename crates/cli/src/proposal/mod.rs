@@ -10,9 +10,10 @@ use std::{fmt, num::NonZeroU64, path::PathBuf};
 use anyhow::{anyhow, ensure};
 use pelham_client::{CertifiedEntry, Lookup, ReadOptions, TransferResult, get_key_retirement_time};
 use pelham_config::get_parent_directory;
+use pelham_payments::{OperationResult, finish_approved_action, get_reported_id};
 use pelham_types::{
-    AccountStatus, Action, Approval, Digest, Height, Instruction, OPERATOR, Operation,
-    OperationContext, Outcome, ProposedAction, Receipt, Role, TransferId, input::parse_transfer_id,
+    AccountStatus, Action, Approval, Digest, Height, Kind, OPERATOR, Operation,
+    OperationContext, Outcome, ProposedAction, Receipt, TransferId, input::parse_transfer_id,
 };
 use serde::Serialize;
 
@@ -21,6 +22,7 @@ pub use self::{
     file::ProposalFile,
 };
 use crate::{
+    commands::open_payments::report_answer,
     exit::Exit,
     files,
     output::{print_note, start_spinner},
@@ -258,6 +260,18 @@ impl ProposalArguments {
         files::check_writable(path)
     }
 
+    /// Writes the proposal of an action that is not sent. Fails without `--proposal`.
+    pub async fn save_proposal(
+        &self,
+        session: &Session,
+        reference: &str,
+        action: &Action,
+    ) -> anyhow::Result<Exit> {
+        let is_saved = self.save_if_requested(session, reference, action).await?;
+        ensure!(is_saved, "the operators' threshold has changed; run the command again");
+        Ok(Exit::Success)
+    }
+
     /// Writes the proposal and returns true, or returns false if the caller may act at once.
     pub async fn save_if_requested(
         &self,
@@ -298,17 +312,17 @@ pub async fn submit_action(
 ) -> anyhow::Result<Exit> {
     receipt_file.map(files::check_writable).transpose()?;
     let proposed = &parts::apply_leading_parts(session, whole, part_approvals).await?;
-    let has_outcome = check_action(session, proposed).await?;
+    check_action(session, proposed).await?;
     let description = describe_action(&whole.action, session.get_configuration())?;
     let id = proposed.to_instruction().id;
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));
-    let (result, is_already_settled) = tokio::select! {
-        result = submit_and_classify(session, proposed, nonce, has_outcome) => result,
-        () = wait_for_termination() => (TransferResult::Unknown, false),
+    let result = tokio::select! {
+        result = submit_with_nonce(session, proposed, nonce) => result,
+        () = wait_for_termination() => TransferResult::Unknown,
     };
     drop(spinner);
     let Action::Change(operation) = &proposed.action else {
-        return Reporter { session, id, receipt_file }.report_result(&result, is_already_settled);
+        return report_instruction(session, proposed, result, receipt_file).await;
     };
     let mut report =
         ChangeReport { outcome: "unknown", id, height: None, member: None, description };
@@ -343,52 +357,38 @@ pub async fn submit_action(
     Ok(exit)
 }
 
-/// Returns the result of `proposed`, and whether it is funding that another submission has settled.
-/// `has_outcome` tells whether its id had an outcome before this submission.
-async fn submit_and_classify(
+async fn submit_with_nonce(
     session: &Session,
     proposed: &ProposedAction,
     nonce: Option<CommandNonce>,
-    has_outcome: bool,
-) -> (TransferResult, bool) {
+) -> TransferResult {
     let nonce = nonce.map_or_else(rand::random, |nonce| nonce.0);
-    let result = session.client.submit_action_with_nonce(proposed, nonce).await;
-    let Action::Fund { .. } = proposed.action else {
-        return match result {
-            // An earlier run of this command had its operation in flight.
-            TransferResult::Conflict(entry) if entry.is_own() => {
-                (TransferResult::Certified(entry), false)
-            }
-            result => (result, false),
-        };
-    };
-    let result = match accept_encrypted_reference(proposed, result) {
-        // A closed id is no other funding.
-        TransferResult::Conflict(entry) if entry.get_entry().get_role() == Role::Close => {
-            TransferResult::Certified(entry)
-        }
+    match session.client.submit_action_with_nonce(proposed, nonce).await {
+        // An earlier run of this command had its operation in flight.
+        TransferResult::Conflict(entry) if entry.is_own() => TransferResult::Certified(entry),
         result => result,
-    };
-    match &result {
-        TransferResult::Certified(entry) if entry.get_outcome() == Outcome::Settled => {
-            let is_repeat = has_outcome || !entry.is_own();
-            (result, is_repeat)
-        }
-        _ => (result, false),
     }
 }
 
-/// Turns a conflict with the same funding, sent with its encrypted reference, into that outcome.
-fn accept_encrypted_reference(proposed: &ProposedAction, result: TransferResult) -> TransferResult {
-    let TransferResult::Conflict(entry) = result else { return result };
-    let (original, own) = (entry.get_entry().instruction, proposed.to_instruction());
-    // `payload_length` excludes the reference, which changes only `payload_hash`.
-    if own.payload_length == 0
-        && proposed.matches_instruction(&Instruction { payload_hash: own.payload_hash, ..original })
-    {
-        TransferResult::Certified(entry)
-    } else {
-        TransferResult::Conflict(entry)
+/// Prints the outcome of a funding or a control, or that of the request which `proposed` answers.
+async fn report_instruction(
+    session: &Session,
+    proposed: &ProposedAction,
+    result: TransferResult,
+    receipt_file: Option<&std::path::Path>,
+) -> anyhow::Result<Exit> {
+    let submission = session.create_settler()?.begin_submission();
+    let result = match finish_approved_action(&submission, proposed, result).await {
+        OperationResult::Outcome(result) => result,
+        OperationResult::Refusal(cause) => return Err(Exit::Rejected.wrap_error(anyhow!(cause))),
+        _ => TransferResult::Unknown,
+    };
+    let reporter = Reporter { session, id: get_reported_id(proposed), receipt_file };
+    match proposed.action {
+        Action::Answer(answer) => {
+            report_answer(reporter, &result, matches!(answer.kind, Kind::Reject { .. }))
+        }
+        _ => reporter.report_result(&result),
     }
 }
 
@@ -419,16 +419,15 @@ async fn get_time_ms(session: &Session) -> anyhow::Result<u64> {
     session.client.read_network_time_ms().await.map_err(convert_read_error)
 }
 
-/// Returns whether the action's id has an outcome. If it has none, fails with the reason for which
-/// the ledger would reject the change.
-async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::Result<bool> {
+/// Fails with the reason for which the ledger would reject the change, unless its id has an outcome.
+async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::Result<()> {
     let (client, options) = (&session.client, ReadOptions::default());
     let configuration = session.get_configuration();
     describe_action(&proposed.action, configuration)?;
     if find_entry(session, proposed.to_instruction().id).await?.is_some() {
-        return Ok(true);
+        return Ok(());
     }
-    let Action::Change(operation) = &proposed.action else { return Ok(false) };
+    let Action::Change(operation) = &proposed.action else { return Ok(()) };
     addresses::check_addresses(session, operation)?;
     let balances = client.get_balances(None, options).await.map_err(convert_read_error)?;
     let context = OperationContext {
@@ -449,7 +448,7 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
         "the supervisor would have no key, which stops all payments with a payload or a reference; \
          use `member replace-key`, which also revokes the old key, or first `supervisor clear`"
     );
-    Ok(false)
+    Ok(())
 }
 
 impl fmt::Display for ChangeReport {

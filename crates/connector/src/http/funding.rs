@@ -9,15 +9,13 @@ use axum::{
     extract::{Request, State},
     http::StatusCode,
 };
-use pelham_client::TransferResult;
 use pelham_iso20022::{Funding, parse_positive_amount};
 use pelham_payments::{
-    Ledger, Terms, check_timeout,
-    open_payments::{PROPOSAL_LIFETIME_MS, build_proposal, find_payment, submit_funding},
-    settlement::is_already_settled,
+    OperationResult, PROPOSAL_LIFETIME_MS, Terms, check_timeout, finish_approved_action,
+    get_reported_id, submit_funding,
 };
 use pelham_types::{
-    Action, Approval, Configuration, Kind, OPERATOR, Outcome, ProposedAction, TransferId,
+    Action, Approval, Configuration, Kind, OPERATOR, ProposedAction, TransferId,
     input::{Notation, parse_transfer_id},
 };
 use serde::Deserialize;
@@ -28,6 +26,7 @@ use super::{
     error::ApiError,
     extract::{MemberName, parse_json},
     submit::select_status_code,
+    uncancelable::run_uncancelable,
     views::ResultView,
 };
 
@@ -76,20 +75,17 @@ pub(super) async fn submit_funding_request(
     State(service): State<Arc<Service>>,
     request: Request,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
-    let (body, _permit) = service.admission.read_body(request).await?;
+    let (body, permit) = service.admission.read_body(request).await?;
     let request: FundingRequest = parse_json(&body).map_err(ApiError::from_invalid_request)?;
     let parse_funding = |configuration: &Configuration| {
         request.parse_funding(&service, configuration).map_err(ApiError::from_invalid_request)
     };
     let (id, funding) = service.check_configuration(parse_funding).await?;
-    if needs_approvals(&service) {
-        let proposal = propose_action(&service, request.id, funding.to_action()).await?;
-        return Ok((StatusCode::ACCEPTED, Json(proposal)));
-    }
     let terms = Terms { timeout_ms: request.timeout_ms, ..Terms::default() };
     let submission = service.settler.begin_submission().with_terms(terms);
-    let result = submit_funding(&submission, &request.id, funding, Default::default()).await;
-    Ok(build_response(&service, id, &result))
+    let funding =
+        async move { submit_funding(&submission, &request.id, funding, Default::default()).await };
+    build_response(&service, id, run_uncancelable(permit, funding).await).await
 }
 
 /// Approve another operator's `proposal` of funding or of an answer, and submit it if that suffices
@@ -108,21 +104,18 @@ pub(super) async fn approve_proposal(
     State(service): State<Arc<Service>>,
     request: Request,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
-    let (body, _permit) = service.admission.read_body(request).await?;
+    let (body, permit) = service.admission.read_body(request).await?;
     let mut proposal: ProposedAction = parse_json(&body).map_err(ApiError::from_invalid_request)?;
     let (client, instruction) = (&service.client, proposal.to_instruction());
-    let payment_key = match (&proposal.action, instruction.kind) {
+    match (&proposal.action, instruction.kind) {
         _ if client.get_member() != OPERATOR => return Err(refuse("only an operator approves")),
-        (Action::Fund { .. }, _) => None,
-        (Action::Answer(_), Kind::Accept { payment_id, .. } | Kind::Reject { payment_id, .. }) => {
-            Some((instruction.creditor, payment_id))
-        }
+        (Action::Fund { .. }, _) | (Action::Answer(_), Kind::Accept { .. } | Kind::Reject { .. }) => {}
         _ => {
             return Err(refuse(
                 "the connector approves only funding and answers; use `pelham approve`",
             ));
         }
-    };
+    }
     if proposal.expires_at_ms
         > client.read_network_time_ms().await? + PROPOSAL_LIFETIME_MS + MAX_CLOCK_SKEW_MS
     {
@@ -140,38 +133,12 @@ pub(super) async fn approve_proposal(
     if proposal.approvals.len() < configuration.operator_threshold.into() {
         return Ok((StatusCode::ACCEPTED, Json(ResultView::from_proposal(proposal))));
     }
-    let result = client.submit_action(&proposal).await;
-    let (Some((debtor, id)), Some(answer)) = (payment_key, result.get_entry()) else {
-        return Ok(build_response(&service, instruction.id, &result));
+    let (id, settler, client) = (get_reported_id(&proposal), service.settler.clone(), client.clone());
+    let approval = async move {
+        let result = client.submit_action(&proposal).await;
+        finish_approved_action(&settler.begin_submission(), &proposal, result).await
     };
-    if answer.get_outcome() == Outcome::Expired {
-        return Err(refuse("the proposal has expired without effect; answer the request again"));
-    }
-    let submission = service.settler.begin_submission();
-    let completion = match find_payment(&submission, debtor, id).await {
-        Ok(Some(first)) => submission.wait_for_completion(&first, 0).await.ok(),
-        _ => None,
-    };
-    Ok(build_response(
-        &service,
-        id,
-        &completion.map_or(TransferResult::Unknown, TransferResult::Certified),
-    ))
-}
-
-/// Returns whether the connector's signature alone moves no money.
-pub(super) fn needs_approvals(service: &Service) -> bool {
-    service.client.get_member() == OPERATOR && service.get_configuration().operator_threshold > 1
-}
-
-/// Returns `action` with this operator's approval.
-pub(super) async fn propose_action(
-    service: &Service,
-    reference: String,
-    action: Action,
-) -> Result<ResultView, ApiError> {
-    let mut proposal = build_proposal(reference, action, service.client.get_time_ms());
-    add_approval(service, &mut proposal).await.map(|()| ResultView::from_proposal(proposal))
+    build_response(&service, id, run_uncancelable(permit, approval).await).await
 }
 
 pub(super) async fn add_approval(
@@ -186,13 +153,23 @@ pub(super) async fn add_approval(
     Ok(())
 }
 
-fn build_response(
+/// A proposal gets this operator's approval.
+pub(super) async fn build_response(
     service: &Service,
     id: TransferId,
-    result: &TransferResult,
-) -> (StatusCode, Json<ResultView>) {
-    let view = ResultView::new(&service.client, id, result, is_already_settled(result), false);
-    (select_status_code(result), Json(view))
+    result: OperationResult,
+) -> Result<(StatusCode, Json<ResultView>), ApiError> {
+    match result {
+        OperationResult::Outcome(result) => {
+            let view = ResultView::new(&service.client, id, &result, false);
+            Ok((select_status_code(&result), Json(view)))
+        }
+        OperationResult::Proposal(mut proposal) => {
+            add_approval(service, &mut proposal).await?;
+            Ok((StatusCode::ACCEPTED, Json(ResultView::from_proposal(*proposal))))
+        }
+        OperationResult::NotFound(cause) | OperationResult::Refusal(cause) => Err(refuse(&cause)),
+    }
 }
 
 fn refuse(message: &str) -> ApiError {

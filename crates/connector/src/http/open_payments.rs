@@ -10,14 +10,10 @@ use axum::{
 use futures_util::future::join_all;
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_payments::{
-    Submission,
-    open_payments::{
-        answer_payment, awaits_answer_of, build_answer_action, cancel_payment, find_payment,
-    },
+    Answer, OperationResult,
+    open_payments::{cancel_payment, find_payment},
 };
-use pelham_types::{
-    AccountId, Configuration, Outcome, ReasonCode, TransferId, input::parse_transfer_id,
-};
+use pelham_types::{Configuration, Outcome, ReasonCode, TransferId, input::parse_transfer_id};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -25,8 +21,9 @@ use super::{
     Service,
     error::ApiError,
     extract::{MemberName, Path, parse_json, parse_path_id},
-    funding::{needs_approvals, propose_action},
+    funding::build_response,
     submit::BatchResponse,
+    uncancelable::run_uncancelable,
     views::ResultView,
 };
 
@@ -61,9 +58,6 @@ enum Decision {
     Reject,
 }
 
-/// A payment's debtor and id, and the reason for which it is rejected.
-type Answer = (AccountId, TransferId, Option<ReasonCode>);
-
 /// Accept or reject reserved payments, and wait for their final outcomes
 ///
 /// The first answer to a payment counts, so a repeat is safe. Each result is the payment's own outcome.
@@ -78,40 +72,29 @@ pub(super) async fn submit_answers(
     State(service): State<Arc<Service>>,
     request: Request,
 ) -> Result<Json<BatchResponse>, ApiError> {
-    let (body, _permit) = service.admission.read_body(request).await?;
+    let (body, permit) = service.admission.read_body(request).await?;
     let request: AnswersRequest = parse_json(&body).map_err(ApiError::from_invalid_request)?;
     let parse_answers = |configuration: &Configuration| {
         request.parse_answers(configuration).map_err(ApiError::from_invalid_request)
     };
     let answers = service.check_configuration(parse_answers).await?;
-    let _answer_permit = service.admission.reserve_answers(answers.len())?;
+    let permits = (permit, service.admission.reserve_answers(answers.len())?);
+    let ids = Vec::from_iter(answers.iter().map(|answer| answer.id));
     let submission = service.settler.begin_submission();
-    let pending = answers.iter().map(|answer| submit_answer(&service, &submission, *answer));
-    let results = join_all(Vec::from_iter(pending)).await;
-    Ok(Json(BatchResponse { results }))
+    let results = async move { pelham_payments::submit_answers(&submission, &answers, false).await };
+    let results = ids.into_iter().zip(run_uncancelable(permits, results).await);
+    let views = results.map(|(id, result)| render_answer(&service, id, result));
+    Ok(Json(BatchResponse { results: join_all(Vec::from_iter(views)).await }))
 }
 
-async fn submit_answer(
-    service: &Service,
-    submission: &Submission,
-    (debtor, id, reason_code): Answer,
-) -> ResultView {
-    let build_view = |id, result| ResultView::new(&service.client, id, &result, false, false);
-    let first = match find_payment(submission, debtor, id).await {
-        Ok(Some(first)) => first,
-        Ok(None) => {
-            let message = format!("member {debtor} has no certified payment {id} to this member");
-            return ResultView::without_entry(id, "not_found", message);
-        }
-        Err(_) => return build_view(id, TransferResult::Unknown),
-    };
-    let id = first.get_entry().instruction.id;
-    if needs_approvals(service) && awaits_answer_of(&first, service.client.get_member()) {
-        let (reference, action) = build_answer_action(&first, reason_code);
-        let proposal = propose_action(service, reference, action).await;
-        return proposal.unwrap_or_else(|_| build_view(id, TransferResult::Unknown));
+async fn render_answer(service: &Service, id: TransferId, result: OperationResult) -> ResultView {
+    if let OperationResult::NotFound(cause) | OperationResult::Refusal(cause) = result {
+        return ResultView::without_entry(id, "not_found", cause);
     }
-    build_view(id, answer_payment(submission, first, reason_code).await)
+    match build_response(service, id, result).await {
+        Ok((_, Json(view))) => view,
+        Err(_) => ResultView::new(&service.client, id, &TransferResult::Unknown, false),
+    }
 }
 
 /// Take one of the member's payments out of the queue
@@ -132,23 +115,24 @@ pub(super) async fn cancel_transfer(
     State(service): State<Arc<Service>>,
     Path(id): Path<String>,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
-    let (id, _permit) = (parse_path_id(&id)?, service.admission.reserve_one_transfer()?);
-    let submission = service.settler.begin_submission();
-    let result = match find_payment(&submission, service.client.get_member(), id).await {
-        Ok(Some(first)) => cancel_payment(&submission, first).await,
-        Ok(None) => {
-            let message =
-                format!("{id} is no certified payment; resolving the id stops one in flight");
-            return Err(ApiError::from_absence(message));
+    let (id, permit) = (parse_path_id(&id)?, service.admission.reserve_one_transfer()?);
+    let (submission, member) = (service.settler.begin_submission(), service.client.get_member());
+    let cancellation = async move {
+        match find_payment(&submission, member, id).await {
+            Ok(first) => Some(cancel_payment(&submission, first?).await),
+            Err(_) => Some(TransferResult::Unknown),
         }
-        Err(_) => TransferResult::Unknown,
     };
+    let result = run_uncancelable(permit, cancellation).await.ok_or_else(|| {
+        let message = format!("{id} is no certified payment; resolving the id stops one in flight");
+        ApiError::from_absence(message)
+    })?;
     let status = match result.get_entry().map(CertifiedEntry::get_outcome) {
         Some(Outcome::Cancelled) => StatusCode::OK,
         Some(_) => StatusCode::CONFLICT,
         None => StatusCode::GATEWAY_TIMEOUT,
     };
-    Ok((status, Json(ResultView::new(&service.client, id, &result, false, false))))
+    Ok((status, Json(ResultView::new(&service.client, id, &result, false))))
 }
 
 impl AnswersRequest {
@@ -178,6 +162,7 @@ impl AnswerRequest {
             _ => {}
         }
         let id = parse_transfer_id(&self.id).map_err(|error| error.to_string())?;
-        Ok((self.debtor.find_member(configuration, "debtor")?, id, self.reason))
+        let debtor = self.debtor.find_member(configuration, "debtor")?;
+        Ok(Answer { debtor, id, reason_code: self.reason })
     }
 }

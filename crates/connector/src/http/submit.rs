@@ -26,7 +26,7 @@ use super::{
     views::ResultView,
 };
 use pelham_payments::{
-    Terms, resolve_id,
+    ResolveError, Terms, resolve_id,
     settlement::{get_status, is_already_settled},
 };
 
@@ -84,8 +84,7 @@ pub(super) async fn submit_transfer(
         |configuration, debtor, body| Ok(vec![parse_transfer(configuration, debtor, body)?]);
     let results = settle_request(&service, record, request, parse_body, query.wait).await?;
     let (id, result) = (results[0].0, &results[0].1);
-    let view =
-        ResultView::new(&service.client, id, result, is_already_settled(result), query.receipt);
+    let view = ResultView::new(&service.client, id, result, query.receipt);
     Ok((select_status_code(result), Json(view)))
 }
 
@@ -144,10 +143,7 @@ async fn settle_list(
     parse_body: BodyParser,
 ) -> Result<Json<BatchResponse>, ApiError> {
     let results = settle_request(&service, record, request, parse_body, query.wait).await?;
-    let results = results.iter().map(|&(id, ref result)| {
-        let is_repeat = is_already_settled(result);
-        ResultView::new(&service.client, id, result, is_repeat, query.receipt)
-    });
+    let results = results.iter().map(|(id, result)| ResultView::new(&service.client, *id, result, query.receipt));
     Ok(Json(BatchResponse { results: results.collect() }))
 }
 
@@ -170,9 +166,13 @@ pub(super) async fn resolve_transfer(
     Path(id): Path<String>,
     Query(query): Query<ResolveQuery>,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
-    let (id, _permit) = (parse_path_id(&id)?, service.admission.reserve_one_transfer()?);
+    let (id, permit) = (parse_path_id(&id)?, service.admission.reserve_one_transfer()?);
     let submission = service.settler.begin_submission();
-    let mut result = resolve_id(&submission, id, query.transfer_id).await.map_err(|error| {
+    let resolution = async move { resolve_id(&submission, id, query.transfer_id).await };
+    let mut result = run_uncancelable(permit, resolution).await.map_err(|error| {
+        if let ResolveError::NeedsApprovals(_) = error {
+            return ApiError::from_invalid_request(error.to_string());
+        }
         let fix = "POST a message to /v1/iso20022/resolve, or resolve a transfer id with ?transfer_id=true";
         ApiError::new(StatusCode::CONFLICT, "ambiguous_id", format!("{error}; {fix}"))
     })?;
@@ -185,7 +185,7 @@ pub(super) async fn resolve_transfer(
         TransferResult::Conflict(_) | TransferResult::Unverified(_) => StatusCode::CONFLICT,
         TransferResult::NoCreditorKey | TransferResult::Unknown => StatusCode::GATEWAY_TIMEOUT,
     };
-    Ok((status, Json(ResultView::new(&service.client, id, &result, false, query.receipt))))
+    Ok((status, Json(ResultView::new(&service.client, id, &result, query.receipt))))
 }
 
 /// Checks a JSON body as payments by the debtor.

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use pelham_payments::{
     get_linked_id,
-    settlement::{explain_result, get_result_name, has_outcome},
+    settlement::{explain_result, get_result_name, has_outcome, is_already_settled},
 };
 
 /// A transfer whose outcome the connector has verified against a certificate.
@@ -108,9 +108,9 @@ impl ResultView {
         client: &Client,
         id: TransferId,
         result: &TransferResult,
-        already_settled: bool,
         include_receipt: bool,
     ) -> Self {
+        let already_settled = is_already_settled(result);
         let entry = result.get_entry().filter(|entry| has_outcome(entry));
         let cause =
             client.explain_unknown_outcome().filter(|_| matches!(result, TransferResult::Unknown));

@@ -31,6 +31,7 @@ fn render_report(codes: &str) -> Vec<u8> {
         let (status, original) = match code {
             "ACSC" => (Status::Settled { location: LOCATION, time_ms: 1500 }, None),
             "PDNG" => (Status::Pending, None),
+            "ACSP" => (Status::Open { location: LOCATION, is_queued: true }, None),
             _ => {
                 let reason = Some(Reason::InsufficientFunds);
                 (
@@ -58,6 +59,7 @@ fn group_status_follows_the_rules_of_the_message() {
         ("RJCT", "RJCT"),
         ("ACSC PDNG", "PDNG"),
         ("ACSC RJCT", "PART"),
+        ("ACSP RJCT", ""),
         ("PDNG RJCT", ""),
         ("ACSC PDNG RJCT", "PART"),
     ] {

@@ -4,18 +4,15 @@
 
 use pelham_client::TransferResult;
 use pelham_iso20022::{
-    Answer, Reason, Rejection, Routing, StatusQuery, format_ledger_reference,
+    Answer, Reason, Rejection, Routing, StatusQuery,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
 use pelham_types::AccountId;
 
-use super::{
-    selection::{Search, Selection},
-    status_query::PreparedQuery,
-};
+use super::{selection::Search, status_query::PreparedQuery};
 use crate::{
-    Ledger, Unavailable,
-    open_payments::{answer_payment, awaits_answer_of},
+    Ledger, OperationResult,
+    answers::{NamedPayment, answer_named_payments},
     settlement::build_status,
 };
 
@@ -35,17 +32,24 @@ impl PreparedAnswer {
         Ok(Self { answer, debtor })
     }
 
-    pub async fn submit_answer(&self, ledger: &impl Ledger) -> TransactionStatus {
+    /// Returns the status of each of `answers`.
+    pub async fn submit_all(ledger: &impl Ledger, answers: &[Self]) -> Vec<TransactionStatus> {
+        let selections = answers.iter().map(|x| (x.select_payment(ledger), x.answer.reason_code));
+        let results = answer_named_payments(ledger, selections.collect(), false).await;
+        answers.iter().zip(results).map(|(answer, result)| answer.report_result(result)).collect()
+    }
+
+    fn report_result(&self, result: OperationResult) -> TransactionStatus {
         let Answer { id, subject, .. } = &self.answer;
         let references = subject.references.clone();
-        let (mut status, detail) = match self.answer_selected_payment(ledger).await {
-            Ok(Ok(status)) => (status, None),
-            failure => {
-                let detail = match failure {
-                    Ok(Err(rejection)) => format!("the answer was not sent: {}", rejection.detail),
-                    _ => "the answer's outcome is unknown; send it again".into(),
-                };
-                (TransactionStatus::new(references, None, Status::Pending), Some(detail))
+        let (mut status, detail) = match result {
+            OperationResult::Outcome(TransferResult::Certified(entry)) => {
+                let id = entry.get_entry().instruction.id;
+                (build_status(references, id, &TransferResult::Certified(entry)), None)
+            }
+            result => {
+                let status = TransactionStatus::new(references, None, Status::Pending);
+                (status, Some(explain_pending_answer(result)))
             }
         };
         if let Status::Rejected(rejection) = &mut status.status
@@ -55,10 +59,10 @@ impl PreparedAnswer {
         }
         let (message_id, message_name) = (subject.message_id.clone(), subject.message_name.clone());
         let inquiry = Inquiry { request_id: id.clone(), message_id, message_name, detail };
-        TransactionStatus { inquiry: Some(inquiry.into()), is_repeat: false, ..status }
+        TransactionStatus { inquiry: Some(inquiry.into()), ..status }
     }
 
-    async fn answer_selected_payment(&self, ledger: &impl Ledger) -> Selection<TransactionStatus> {
+    async fn select_payment(&self, ledger: &impl Ledger) -> NamedPayment {
         let (original, debtor) = (&self.answer.subject, self.debtor);
         let search = Search { original, debtor, counterparty: Some(debtor) };
         let selection = match original.get_type_name().is_some_and(|name| name == "pacs.004") {
@@ -68,23 +72,17 @@ impl PreparedAnswer {
             }
             false => search.select_first_entry(ledger).await?,
         };
-        let first = match selection {
-            Ok(first) => first,
-            Err(rejection) => return Ok(Err(rejection)),
-        };
-        // A debtor could otherwise make a reservation's payload name a payment that has settled without
-        // an answer. The creditor would read the ACSC of that as the reservation's.
-        if !awaits_answer_of(&first, ledger.get_member()) {
-            let detail = format!(
-                "the payment at {} takes no answer; name a reserved one by its ClrSysRef",
-                format_ledger_reference(first.get_cursor())
-            );
-            return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
-        }
-        let id = first.get_entry().instruction.id;
-        match answer_payment(ledger, first, self.answer.reason_code).await {
-            TransferResult::Unknown => Err(Unavailable),
-            result => Ok(Ok(build_status(original.references.clone(), id, &result))),
-        }
+        Ok(selection.map_err(|rejection| rejection.detail))
     }
+}
+
+fn explain_pending_answer(result: OperationResult) -> String {
+    let cause = match &result {
+        OperationResult::Outcome(_) => return "the answer's outcome is unknown; send it again".into(),
+        OperationResult::Proposal(_) => {
+            "it needs several operators' approvals; use POST /v1/answers, or `pelham accept --proposal`"
+        }
+        OperationResult::NotFound(cause) | OperationResult::Refusal(cause) => cause,
+    };
+    format!("the answer was not sent: {cause}")
 }

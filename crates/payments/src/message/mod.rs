@@ -4,6 +4,7 @@
 //! by itself. Its creditor receives the message without the other transactions.
 
 mod answer;
+mod directory_changes;
 mod liquidity;
 mod notice;
 mod prepare;
@@ -18,7 +19,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream};
 use pelham_client::get_unix_time_ms;
 use pelham_iso20022::{
-    Funding, IdElement, LiquidityTransfer, Reason, Rejection, Request, Routing,
+    IdElement, Reason, Rejection, Request, Routing,
     pacs002::{Original, Status, StatusReport, TransactionStatus},
     scan_identity,
 };
@@ -26,7 +27,7 @@ use pelham_types::{AccountId, Configuration, Link, LinkLeg, TransferId};
 
 use self::{
     answer::PreparedAnswer,
-    liquidity::submit_liquidity_transfer,
+    liquidity::PreparedLiquidityTransfer,
     notice::PreparedNotice,
     prepare::{prepare_transactions, reject_repeat},
     status_query::PreparedQuery,
@@ -55,7 +56,7 @@ pub struct PreparedMessage {
     notice: Option<Box<PreparedNotice>>,
     queries: Vec<PreparedQuery>,
     answers: Vec<PreparedAnswer>,
-    liquidity_transfer: Option<(Funding, Box<LiquidityTransfer>)>,
+    liquidity_transfer: Option<Box<PreparedLiquidityTransfer>>,
 }
 
 impl PreparedMessage {
@@ -107,15 +108,12 @@ impl PreparedMessage {
                 let answers = answers.into_iter().map(|x| PreparedAnswer::new(routing, signer, x));
                 Self { answers: answers.collect::<Result<_, _>>()?, ..Self::default() }
             }
-            Request::Liquidity(message) => Self {
-                id: message.message_id.clone(),
-                name: Some(message.name.clone()),
-                liquidity_transfer: Some((
-                    message.resolve_funding(configuration, signer, now_ms)?,
-                    message,
-                )),
-                ..Self::default()
-            },
+            Request::Liquidity(message) => {
+                let (id, name) = (message.message_id.clone(), Some(message.name.clone()));
+                let transfer = PreparedLiquidityTransfer::new(configuration, signer, message, now_ms)?;
+                let rejection = transfer.get_rejection().cloned();
+                Self { id, name, rejection, liquidity_transfer: Some(transfer.into()), ..Self::default() }
+            }
         })
     }
 
@@ -125,7 +123,8 @@ impl PreparedMessage {
         if self.rejection.is_none() {
             self.transactions.iter_mut().for_each(PreparedTransaction::convert_to_resolution);
         }
-        if self.transactions.is_empty() && (self.rejection.is_none() || self.notice.is_some()) {
+        let is_carried_out = self.notice.is_some() || self.liquidity_transfer.is_some();
+        if self.transactions.is_empty() && (self.rejection.is_none() || is_carried_out) {
             self.reject_message("only a pacs.008, pacs.009 or pacs.004 can be resolved");
         }
     }
@@ -239,13 +238,11 @@ impl PreparedMessage {
             let statuses = Box::pin(notice.deliver_once(ledger)).await;
             return StatusReport { statuses, ..self.build_local_report() };
         }
-        if let Some((funding, message)) = &self.liquidity_transfer {
-            let status = Box::pin(submit_liquidity_transfer(ledger, message, *funding)).await;
-            return self.build_report(vec![status]);
+        if let Some(transfer) = &self.liquidity_transfer {
+            return self.build_report(vec![Box::pin(transfer.submit_once(ledger)).await]);
         }
         if !self.answers.is_empty() {
-            let pending = self.answers.iter().map(|answer| answer.submit_answer(ledger));
-            return self.build_report(join_all(Vec::from_iter(pending)).await);
+            return self.build_report(PreparedAnswer::submit_all(ledger, &self.answers).await);
         }
         if !self.queries.is_empty() {
             let pending = self.queries.iter().map(|query| query.fetch_status(ledger));

@@ -36,33 +36,65 @@ impl PreparedNotice {
     }
 
     /// Returns the status of each cancelled payment, and then that of the notice. It is committed at most
-    /// once, and not at all if each of its payments is cancelled.
+    /// once, and not at all if each of its payments is cancelled. It is rejected as a whole only if none is.
     pub async fn deliver_once(
         &self,
         ledger: &impl Ledger,
     ) -> Result<Vec<TransactionStatus>, Rejection> {
-        let Ok(selection) = self.select_payments(ledger).await else {
-            return Ok(vec![self.report_result(TransferResult::Unknown)?]);
+        let Ok((selection, earlier)) = self.read_state(ledger).await else {
+            return Ok(vec![self.report_result(&TransferResult::Unknown)]);
         };
         let payments = selection.as_deref().unwrap_or_default();
-        let mut statuses = self.cancel_queued_payments(ledger, payments).await;
-        if statuses.is_empty() || statuses.len() < payments.len() {
-            let result = self.submit_notice(ledger, selection.err()).await;
-            statuses.push(self.report_result(result.unwrap_or(Ok(TransferResult::Unknown))?)?);
+        // A message whose id may be another one's must change nothing.
+        let may_cancel = matches!(earlier, None | Some(TransferResult::Certified(_)));
+        let mut statuses = self.cancel_queued_payments(ledger, payments, may_cancel).await;
+        if !statuses.is_empty() && statuses.len() == payments.len() {
+            return Ok(statuses);
+        }
+        let result = match earlier {
+            Some(result) => result,
+            None => {
+                selection?;
+                let result = ledger.submit_transfer(self.transfer.clone()).await;
+                self.inspect_conflict(ledger, result).await
+            }
+        };
+        let status = self.report_result(&result);
+        match status.status {
+            Status::Rejected(rejection) if statuses.is_empty() => return Err(rejection),
+            _ => statuses.push(status),
         }
         Ok(statuses)
     }
 
-    /// Returns the statuses of those `payments` that are cancelled, or may be.
+    /// Returns the payments, and the notice's result if its id has an entry. That is looked up only if
+    /// the notice would be refused, or would cancel a payment.
+    async fn read_state(
+        &self,
+        ledger: &impl Ledger,
+    ) -> Result<(Result<Vec<CertifiedEntry>, Rejection>, Option<TransferResult>), Unavailable> {
+        let selection = self.select_payments(ledger).await?;
+        let is_queued = |entry: &CertifiedEntry| entry.get_outcome() == Outcome::Queued;
+        if !selection.as_ref().is_ok_and(|payments| !payments.iter().any(is_queued))
+            && let Some(entry) = ledger.find_entry(ledger.get_member(), self.transfer.id, 0).await?
+        {
+            let result = ledger.compare_entry(&self.transfer, entry).await;
+            return Ok((selection, Some(self.inspect_conflict(ledger, result).await)));
+        }
+        Ok((selection, None))
+    }
+
+    /// Returns the statuses of those `payments` that are cancelled, or may be. It only reads unless `may_cancel`.
     async fn cancel_queued_payments(
         &self,
         ledger: &impl Ledger,
         payments: &[CertifiedEntry],
+        may_cancel: bool,
     ) -> Vec<TransactionStatus> {
         let originals = self.notice.payments.iter().flatten().filter(|_| self.notice.is_request);
         let cancellations = originals.zip(payments).map(|(original, entry)| async move {
             let result = match entry.get_outcome() {
-                Outcome::Queued => cancel_payment(ledger, entry.clone()).await,
+                Outcome::Queued if may_cancel => cancel_payment(ledger, entry.clone()).await,
                 _ => TransferResult::Certified(entry.clone()),
             };
             let is_cancelled =
@@ -73,35 +105,19 @@ impl PreparedNotice {
         join_all(Vec::from_iter(cancellations)).await.into_iter().flatten().collect()
     }
 
-    fn report_result(&self, result: TransferResult) -> Result<TransactionStatus, Rejection> {
+    fn report_result(&self, result: &TransferResult) -> TransactionStatus {
         // With the payment's references or an outcome, the status could be read as that of the payment.
-        let status = build_status(References::default(), self.transfer.id, &result);
-        match status.status {
-            Status::Rejected(rejection) => Err(rejection),
-            _ => Ok(TransactionStatus { original: None, ..status }),
-        }
+        let status = build_status(References::default(), self.transfer.id, result);
+        TransactionStatus { original: None, ..status }
     }
 
-    async fn submit_notice(
-        &self,
-        ledger: &impl Ledger,
-        mismatch: Option<Rejection>,
-    ) -> Result<Result<TransferResult, Rejection>, Unavailable> {
-        let result = match mismatch {
-            None => ledger.submit_transfer(self.transfer.clone()).await,
-            Some(rejection) => {
-                match ledger.find_entry(ledger.get_member(), self.transfer.id, 0).await? {
-                    Some(entry) => ledger.compare_entry(&self.transfer, entry).await,
-                    None => return Ok(Err(rejection)),
-                }
-            }
-        };
-        Ok(Ok(match result {
-            TransferResult::Conflict(entry) if self.is_legacy_copy(ledger, &entry).await? => {
-                TransferResult::Certified(entry)
-            }
-            result => result,
-        }))
+    async fn inspect_conflict(&self, ledger: &impl Ledger, result: TransferResult) -> TransferResult {
+        let TransferResult::Conflict(entry) = result else { return result };
+        match self.is_legacy_copy(ledger, &entry).await {
+            Ok(true) => TransferResult::Certified(entry),
+            Ok(false) => TransferResult::Conflict(entry),
+            Err(Unavailable) => TransferResult::Unknown,
+        }
     }
 
     /// A notice holds customers' data, which only the other party of each of its payments may get.

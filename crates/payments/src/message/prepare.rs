@@ -8,7 +8,10 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId};
 
-use super::transaction::PreparedTransaction;
+use super::{
+    directory_changes::{DirectoryRole, classify_refusal},
+    transaction::PreparedTransaction,
+};
 
 /// Splitting repeats the envelope in every payload, so their total needs its own limit: this
 /// much, plus [`MAX_PAYLOAD_FACTOR`] times the message, up to [`MAX_TOTAL_PAYLOAD_BYTES`].
@@ -41,13 +44,22 @@ pub(super) fn prepare_transactions(
         // Whatever else refuses a transaction now, the same bytes may pass that check later.
         let reservation =
             if may_repeat { reserve_ids(&mut used_ids, &transaction) } else { Ok(()) };
+        let is_well_formed = message.rejection.is_none() && reservation.is_ok() && payload.is_ok();
         let validity = message.rejection.clone().map_or(payment.clone(), Err).and_then(|payment| {
             reservation?;
             transaction.check_participant_limit(routing, signer, &payment)?;
             let deadline_ms = transaction.check_conditions(&payment, signer, now_ms)?;
             payload.as_ref().map(|_| deadline_ms).map_err(Rejection::clone)
         });
+        let directory_role = match &validity {
+            Err(rejection) if is_well_formed => {
+                let refusal = (&transaction, rejection.reason, payment.is_ok());
+                classify_refusal(configuration, signer, refusal, now_ms)
+            }
+            _ => DirectoryRole::None,
+        };
         PreparedTransaction {
+            directory_role,
             transaction,
             payment: payment.ok(),
             payload: payload.unwrap_or_default(),

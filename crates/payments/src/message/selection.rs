@@ -9,7 +9,7 @@ use pelham_iso20022::{
     CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, camt053::Booking,
     format_ledger_reference,
 };
-use pelham_types::{AccountId, Role};
+use pelham_types::{AccountId, Outcome, Role};
 
 use crate::{
     Ledger, Unavailable,
@@ -140,8 +140,17 @@ impl Search<'_> {
                 Rejection::new(Reason::UnknownOriginal, detail)
             }));
         }
-        let Some((element, _)) = selector else { return Ok(Err(self.reject_missing(&registered))) };
-        let is_identity = element == IdElement::Uetr || registered.iter().all(|x| *x == element);
+        let Some((element, id)) = selector else { return Ok(Err(self.reject_missing(&registered))) };
+        let is_identity = match registered[..] {
+            // The debtor may yet register any element. The migration closes each as a duplicate of its message.
+            [] => {
+                let is_migrated = ledger.has_legacy_entries()
+                    && entry.as_ref().is_some_and(|x| x.get_outcome() == Outcome::Duplicate);
+                let stated_ids = IdElement::ALL.map(|x| self.original.references.derive_id(x));
+                is_migrated || stated_ids.into_iter().flatten().all(|stated_id| stated_id == id)
+            }
+            _ => element == IdElement::Uetr || registered.iter().all(|x| *x == element),
+        };
         Ok(match entry.as_ref().map(|entry| entry.get_entry().get_role()) {
             // A legacy record names no payment, and a message may settle beside a closed reference.
             Some(Role::Key) => Err(self.reject_missing(&registered)),

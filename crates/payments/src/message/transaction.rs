@@ -9,8 +9,9 @@ use pelham_iso20022::{
     IdElement, Payment, Reason, Rejection, Transaction,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{CloseReason, Entry, Height, Instruction, Kind, Outcome, TransferId};
+use pelham_types::{CloseReason, Entry, Height, Instruction, Kind, Outcome, Role, TransferId};
 
+use super::directory_changes::DirectoryRole;
 use crate::{
     Ledger, Unavailable,
     legacy::{self, Content},
@@ -29,6 +30,8 @@ pub(super) struct PreparedTransaction {
     pub payload: Bytes,
     /// The Unix time after which it must not settle, or why it may not be sent.
     pub validity: Result<Option<u64>, Rejection>,
+    /// Whether a copy may have passed the failed check under another directory.
+    pub directory_role: DirectoryRole,
     /// Whether its id is to be closed instead of paid.
     pub is_resolution: bool,
 }
@@ -37,11 +40,10 @@ impl PreparedTransaction {
     /// Makes the transaction close its id, if it is valid or if time or a configuration can make it so.
     pub fn convert_to_resolution(&mut self) {
         use Reason::{InvalidDate, UnknownCreditor, UnknownCurrency};
+        let is_reversible =
+            matches!(self.get_reason(), None | Some(InvalidDate | UnknownCreditor | UnknownCurrency));
         self.is_resolution = !self.transaction.is_advice()
-            && matches!(
-                self.get_reason(),
-                None | Some(InvalidDate | UnknownCreditor | UnknownCurrency)
-            );
+            && (is_reversible || self.directory_role != DirectoryRole::None);
     }
 
     fn get_reason(&self) -> Option<Reason> {
@@ -158,6 +160,9 @@ impl PreparedTransaction {
     ) -> Result<TransactionStatus, Unavailable> {
         let (member, is_advice) = (ledger.get_member(), self.transaction.is_advice());
         let rejection = self.validity.clone().err().unwrap_or(rejection);
+        if let Some(id) = id.filter(|_| self.directory_role == DirectoryRole::Decisive) {
+            return Box::pin(self.close_refused_id(ledger, id, rejection)).await;
+        }
         let mut refusal = self.build_status(id, Status::Rejected(rejection));
         let final_height = self.find_final_height(ledger).await?;
         if let Some(id) = id
@@ -186,6 +191,28 @@ impl PreparedTransaction {
             }
         }
         Ok(refusal)
+    }
+
+    /// Answers with `rejection` once `id` is closed, or else from the entry that a copy has got first.
+    async fn close_refused_id(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+        mut rejection: Rejection,
+    ) -> Result<TransactionStatus, Unavailable> {
+        let transfer = match self.transaction.is_return() {
+            true => self.build_transfer(ledger, id),
+            false => self.build_credit_transfer(ledger, id, None),
+        };
+        let result = ledger.submit_transfer(transfer.into_close(CloseReason::Resolved)).await;
+        let is_closed = matches!(&result, TransferResult::Certified(entry)
+            if entry.get_entry().get_role() == Role::Close);
+        let mut status = self.report_result(ledger, id, result).await?;
+        if is_closed && status.original.is_none() {
+            rejection.detail += "; the id is closed, so a new attempt needs a new id";
+            status.status = Status::Rejected(rejection);
+        }
+        Ok(status)
     }
 
     /// Returns the height from which an absence confirms the rejection, or `None` while the ledger's
@@ -224,10 +251,11 @@ impl PreparedTransaction {
             TransferResult::Conflict(entry) => {
                 Box::pin(self.inspect_conflict(ledger, entry)).await?
             }
-            TransferResult::Open(_) if self.is_resolution => {
-                Box::pin(resolve_result(ledger, result)).await
-            }
             result => result,
+        };
+        let result = match self.is_resolution {
+            true => Box::pin(resolve_result(ledger, result)).await,
+            false => result,
         };
         let result = find_conflicting_payment(ledger, result).await;
         let mut status = build_status(self.transaction.references.clone(), id, &result);

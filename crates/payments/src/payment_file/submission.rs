@@ -47,6 +47,7 @@ impl PaymentFile {
     ///
     /// After the first unknown outcome no further row is sent, because each window would wait for
     /// the whole timeout again. Those rows are unknown too: an earlier run may have sent them.
+    /// The wait for an open payment ends one timeout after its chunk was sent.
     pub async fn settle_rows(
         &self,
         submission: Submission,
@@ -59,6 +60,7 @@ impl PaymentFile {
         // The rows are read twice, so that the window holds no payloads.
         let (mut unsent_rows, mut rows) = (self.rows.iter_records(), self.rows.iter_records());
         let (mut window, mut is_sending) = (VecDeque::new(), true);
+        let mut chunk_deadlines = VecDeque::new();
         loop {
             while is_sending && window.len() + CHUNK_ROW_COUNT <= WINDOW_ROW_COUNT {
                 let chunk = read_chunk(&mut unsent_rows)?;
@@ -66,13 +68,13 @@ impl PaymentFile {
                     break;
                 }
                 is_sending = start_rows(&submission, chunk, &mut window).await;
+                chunk_deadlines.push_back(submission.get_deadline());
             }
-            if window.is_empty() {
-                break;
-            }
+            let Some(deadline) = chunk_deadlines.pop_front() else { break };
             let chunk = read_chunk(&mut rows)?;
             let pending = window.drain(..chunk.len());
-            let results = wait_for_results(&submission, pending, is_sending).await;
+            let mut results = wait_for_results(&submission, pending, is_sending).await;
+            submission.wait_for_open_payments(&mut results, deadline).await;
             for (row, result) in chunk.iter().zip(results) {
                 is_sending &= !matches!(result, TransferResult::Unknown);
                 output.write_outcome(row, &result)?;
@@ -87,11 +89,12 @@ impl PaymentFile {
     }
 }
 
-/// Returns whether the outcomes file `input` has any other row than an `unknown` one.
+/// Returns whether the outcomes file `input` has any row that is neither `unknown` nor open.
 pub fn has_final_outcome(input: impl io::Read) -> bool {
     let index = HEADER.iter().position(|name| *name == "outcome").unwrap_or_default();
     let mut rows = csv::Reader::from_reader(input).into_byte_records();
-    rows.any(|row| !row.is_ok_and(|row| row.get(index) == Some(b"unknown")))
+    let is_final = |name: &[u8]| !matches!(name, b"unknown" | b"reserved" | b"queued");
+    rows.any(|row| row.map_or(true, |row| row.get(index).is_none_or(is_final)))
 }
 
 fn read_chunk(

@@ -5,6 +5,7 @@
 mod answers;
 mod examples;
 mod final_answers;
+mod final_rejections;
 mod fixture;
 mod ids;
 mod memory;
@@ -12,6 +13,7 @@ mod model;
 mod old_messages;
 mod open_payments;
 mod payloads;
+mod proved_answers;
 mod requests;
 mod returns;
 mod selection;

@@ -68,6 +68,16 @@ impl Session {
         Ok(entry.filter(|entry| entry.get_header().height <= height))
     }
 
+    async fn find_completion(
+        &self,
+        first: &CertifiedEntry,
+        min_height: Height,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        let (debtor, id) = first.get_payment_key();
+        let completion = self.find_entry(debtor.to_completion_range(), id, min_height).await?;
+        Ok(completion.map(|entry| entry.with_first_entry(first.clone())))
+    }
+
     fn raise_known_height(&self, height: Height) -> Height {
         self.known_height.fetch_max(height, Ordering::Relaxed).max(height)
     }
@@ -194,9 +204,14 @@ impl Ledger for Session {
         first: &CertifiedEntry,
         min_height: Height,
     ) -> Result<CertifiedEntry, Unavailable> {
-        let (debtor, id) = first.get_payment_key();
-        let completion = self.find_entry(debtor.to_completion_range(), id, min_height).await?;
-        completion.map(|entry| entry.with_first_entry(first.clone())).ok_or(Unavailable)
+        self.find_completion(first, min_height).await?.ok_or(Unavailable)
+    }
+
+    async fn find_late_completion(
+        &self,
+        first: &CertifiedEntry,
+    ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        self.find_completion(first, 0).await
     }
 
     async fn find_entry_at(&self, location: Cursor) -> Result<Option<CertifiedEntry>, Unavailable> {

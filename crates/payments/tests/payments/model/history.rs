@@ -25,8 +25,6 @@ pub struct Record {
     pub request: Request,
     pub started_at: Duration,
     pub ended_at: Duration,
-    /// Whether the member had registered its elements at `started_at`.
-    pub is_registered: bool,
     /// The member's oldest key at `ended_at`.
     pub first_key_index: u16,
     /// Empty after a crash, and for a request that was refused as a whole.

@@ -123,15 +123,12 @@ impl Simulation {
     fn add_record(&self, phase: Phase, member: AccountId, request: Request) -> usize {
         let (started_at, ended_at) = (self.started_at.elapsed(), self.started_at.elapsed());
         let (records, first_key_index, statuses) = (&mut *self.records.borrow_mut(), 0, Vec::new());
-        let configuration = self.network.lock_chain().get_configuration();
-        let is_registered = !configuration.get_account(member).unwrap().id_elements.is_empty();
         records.push(Record {
             phase,
             member,
             request,
             started_at,
             ended_at,
-            is_registered,
             first_key_index,
             statuses,
         });

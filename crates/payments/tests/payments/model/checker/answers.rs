@@ -269,9 +269,7 @@ impl Checker<'_> {
             (Answer::Rejected(reason, _), Some(&Holder::Rejection(expected)))
                 if reason == expected =>
             {
-                let settled_index = settled_payment
-                    .filter(|_| record.is_registered)
-                    .map(|payment| payment.request_index);
+                let settled_index = settled_payment.map(|payment| payment.request_index);
                 require!(
                     self,
                     RejectedNeverSettles,

@@ -22,9 +22,8 @@ impl Checker<'_> {
         for (index, record) in self.history.records.iter().enumerate() {
             for (position, status) in record.statuses.iter().enumerate() {
                 let subject = match &record.request {
-                    Request::Query(query) if record.is_registered => Err(*query),
-                    // A registration changes the reference that selects.
-                    Request::Query(_) | Request::ResolveId { .. } => continue,
+                    Request::Query(query) => Err(*query),
+                    Request::ResolveId { .. } => continue,
                     request => Ok(request.get_transactions()[position]),
                 };
                 if !is_repeated_in_message(status)

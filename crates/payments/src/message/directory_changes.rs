@@ -1,0 +1,57 @@
+//! Refusals that the directory decides, and that an earlier copy of the message may thus have escaped.
+//!
+//! Validators know no routing and no limit of an indirect participant, so such a copy can settle after the
+//! directory has changed. Only a close of its id makes the rejection final.
+
+use pelham_iso20022::{Reason, Routing, Transaction};
+use pelham_types::{AccountId, Configuration};
+
+/// The number of past business dates whose routing counts. No client sends a copy for that long.
+const PAST_DATE_COUNT: u32 = 7;
+
+/// How the directory bears on a transaction's refusal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum DirectoryRole {
+    /// No directory would accept the transaction.
+    None,
+    /// An entry that the operators have deleted may have accepted it. A resolution closes its id.
+    Possible,
+    /// A recent date's routing, or another limit, accepts it. Each refusal closes its id.
+    Decisive,
+}
+
+/// Iterates over the routings of the business dates before that of `now_ms`, the latest first.
+pub(super) fn iter_past_routings(
+    configuration: &Configuration,
+    now_ms: u64,
+) -> impl Iterator<Item = Routing<'_>> {
+    let date = configuration.get_business_date(now_ms);
+    let date_count = if configuration.directory.is_empty() { 0 } else { PAST_DATE_COUNT };
+    let end_times = (date.saturating_sub(date_count)..date).rev().map(|x| configuration.get_day_end_ms(x));
+    end_times.map(|end_ms| Routing::new(configuration, end_ms.saturating_sub(1)))
+}
+
+/// Classifies the refusal of `transaction` for `reason`. `has_payment` tells whether its banks and amount resolve.
+pub(super) fn classify_refusal(
+    configuration: &Configuration,
+    signer: AccountId,
+    (transaction, reason, has_payment): (&Transaction, Reason, bool),
+    now_ms: u64,
+) -> DirectoryRole {
+    let is_accepted = |routing| transaction.resolve_payment(routing, signer).is_ok();
+    match reason {
+        _ if transaction.is_advice() => DirectoryRole::None,
+        // The directory keeps no earlier limits.
+        Reason::AmountTooLarge if has_payment => DirectoryRole::Decisive,
+        Reason::Forbidden | Reason::UnknownCreditor | Reason::IncorrectAgent if !has_payment => {
+            if iter_past_routings(configuration, now_ms).any(is_accepted) {
+                DirectoryRole::Decisive
+            } else if transaction.names_other_debtor(configuration, signer) {
+                DirectoryRole::None
+            } else {
+                DirectoryRole::Possible
+            }
+        }
+        _ => DirectoryRole::None,
+    }
+}

@@ -1,0 +1,156 @@
+//! A rejection means that no copy sent so far can settle, and that the request has changed nothing.
+
+use pelham_client::{Mode, Transfer, get_unix_time_ms};
+use pelham_types::{
+    AccountId, DirectoryEntry, IdElement::{EndToEndId, Uetr}, OPERATOR, Operation, Outcome,
+};
+
+use crate::{
+    examples::{CAMT056, PACS008, PACS028, UETR, name_original},
+    fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, summarize_report},
+    memory::Options,
+    open_payments::{open_payment, submit_transfer},
+    requests::EUR,
+};
+use pelham_payments::message::PreparedMessage;
+
+const CAMT050: &str = include_str!("../../../../examples/messages/camt050.xml");
+
+fn build_entry(member: AccountId) -> DirectoryEntry {
+    DirectoryEntry {
+        identifier: "SAVEZZ00".into(),
+        name: String::new(),
+        member,
+        first_date: 0,
+        last_date: None,
+        payment_limits: Vec::new(),
+    }
+}
+
+fn replace_entry(fixture: &Fixture, entry: Option<DirectoryEntry>) {
+    let (added, removed) = (Vec::from_iter(entry), vec!["SAVEZZ00".into()]);
+    let operation = Operation::ChangeDirectory { added, removed };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+}
+
+/// Checks the message `text` under `before`, and sends it only after `send_copy` has got its answer under
+/// `after`. Returns that answer, and the amount that was paid.
+fn overtake_message(
+    text: &str,
+    (before, after): (DirectoryEntry, Option<DirectoryEntry>),
+    send_copy: impl Fn(&Fixture, &str) -> String,
+) -> (String, i64) {
+    let fixture = Fixture::new(Uetr);
+    replace_entry(&fixture, Some(before));
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let original = PreparedMessage::new(&configuration, DEBTOR, &text.to_owned().into());
+    assert_eq!(summarize_report(&original.build_local_report()), "PDNG");
+    replace_entry(&fixture, after);
+    let answer = send_copy(&fixture, text);
+    fixture.run_session(DEBTOR, async |session| original.settle_transactions(session).await);
+    (answer, fixture.get_net_paid_amount())
+}
+
+fn resend_message(fixture: &Fixture, text: &str) -> String {
+    summarize_report(&fixture.submit_message(DEBTOR, text))
+}
+
+#[test]
+fn a_copy_in_flight_never_settles_after_a_rejection_by_the_directory() {
+    let [from_bank, to_bank] = ["BKAAZZ00", "BKABZZ00"].map(|bic| PACS008.replace(bic, "SAVEZZ00"));
+    let last_date = Some((get_unix_time_ms() / 86_400_000) as u32 - 1);
+    let build_ended = |member| DirectoryEntry { last_date, ..build_entry(member) };
+    let limited = DirectoryEntry { payment_limits: vec![(EUR, 1)], ..build_entry(DEBTOR) };
+    for (text, member, after, expected) in [
+        (&from_bank, DEBTOR, Some(build_ended(DEBTOR)), "RJCT AG01"),
+        (&to_bank, CREDITOR, Some(build_ended(CREDITOR)), "RJCT CNOR"),
+        (&from_bank, DEBTOR, Some(limited), "RJCT AM02"),
+    ] {
+        let entries = (build_entry(member), after);
+        assert_eq!(overtake_message(text, entries, resend_message), (expected.into(), 0));
+    }
+    for after in [None, Some(build_ended(DEBTOR)), Some(build_entry(AccountId(2)))] {
+        let resolve = |fixture: &Fixture, text: &str| fixture.resolve_message(DEBTOR, text);
+        let result = overtake_message(&from_bank, (build_entry(DEBTOR), after), resolve);
+        assert_eq!(result, ("RJCT AB03".into(), 0));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the rejected message has settled")]
+fn known_issue_a_copy_in_flight_settles_after_its_directory_entry_is_deleted() {
+    let text = PACS008.replace("BKABZZ00", "SAVEZZ00");
+    let (answer, amount) = overtake_message(&text, (build_entry(CREDITOR), None), resend_message);
+    assert!(!answer.starts_with("RJCT") || amount == 0, "the rejected message has settled");
+}
+
+#[test]
+fn a_refusal_that_no_directory_could_have_prevented_leaves_the_id_unused() {
+    let fixture = Fixture::new(Uetr);
+    replace_entry(&fixture, Some(build_entry(CREDITOR)));
+    assert_eq!(fixture.resolve_message(DEBTOR, &PACS008.replace("BKAAZZ00", "BKACZZ00")), "RJCT AG01");
+    let misspelled = PACS008.replace("BKABZZ00", "NONEZZ00");
+    fixture.assert_statuses(DEBTOR, [(misspelled, "RJCT CNOR"), (PACS008.into(), "ACSC")]);
+}
+
+#[test]
+fn a_resolution_cancels_a_queued_payment_whose_creditor_bank_has_moved() {
+    let fixture = Fixture::new(Uetr);
+    replace_entry(&fixture, Some(build_entry(CREDITOR)));
+    let text = PACS008.replace("BKABZZ00", "SAVEZZ00").replace("125.50", "9999999");
+    let transaction = &pelham_iso20022::Message::parse(text.as_bytes()).unwrap().transactions[0];
+    let id = UETR.parse().unwrap();
+    let transfer = Transfer::new(CREDITOR, EUR, 999_999_900)
+        .with_id(id)
+        .with_payload(text.clone())
+        .with_content_digest(transaction.compute_content_digest())
+        .with_reference_hashes(transaction.compute_reference_hashes(DEBTOR, id));
+    open_payment(&fixture, transfer, Mode::Queued { is_urgent: false });
+    replace_entry(&fixture, Some(build_entry(AccountId(2))));
+    assert_eq!(fixture.resolve_message(DEBTOR, &text), "RJCT DS02");
+}
+
+#[test]
+fn a_copy_of_a_liquidity_transfer_never_books_but_gets_its_originals_outcome() {
+    let fixture = Fixture::new(Uetr);
+    let header = "<AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr>";
+    let copy = format!("<Envelope>{header}{}</Envelope>", CAMT050.split_once("?>").unwrap().1);
+    fixture.assert_statuses(
+        DEBTOR,
+        [
+            (copy.clone(), "AG03"),
+            (CAMT050.into(), "ACSP"),
+            (copy.clone(), "ACSP"),
+            (copy.replace("5000.00", "5001.00"), "AG03"),
+        ],
+    );
+    assert_eq!(fixture.list_outcomes(DEBTOR), [Outcome::Reserved]);
+}
+
+#[test]
+fn a_cancellation_request_is_rejected_as_a_whole_only_if_it_has_cancelled_nothing() {
+    let fixture = Fixture::new(Uetr);
+    fixture.assert_statuses(DEBTOR, [(PACS008.into(), "ACSC"), (CAMT056.into(), "ACTC")]);
+    let transfer = Transfer::new(CREDITOR, EUR, OPENING_BALANCE + 1).with_reference("QUEUED-1");
+    open_payment(&fixture, transfer, Mode::Queued { is_urgent: false });
+    let addition = "<TxInf><OrgnlTxId>QUEUED-1</OrgnlTxId></TxInf></Undrlyg>";
+    let with_used_id = CAMT056.replace("</Undrlyg>", addition);
+    fixture.assert_statuses(DEBTOR, [(with_used_id.clone(), "AM05")]);
+    assert!(!fixture.list_outcomes(DEBTOR).contains(&Outcome::Cancelled));
+    let with_new_id = with_used_id.replace("EXAMPLE-0056", "CASE-2");
+    fixture.assert_statuses(
+        DEBTOR,
+        [(with_new_id, "RJCT DS02, ACTC"), (with_used_id, "RJCT DS02, RJCT AM05")],
+    );
+}
+
+#[test]
+fn a_status_request_gets_no_final_status_that_a_later_registration_changes() {
+    let fixture = Fixture::with_options(Options::default());
+    let close = Transfer::new_close(UETR.parse().unwrap(), pelham_types::CloseReason::Resolved);
+    submit_transfer(&fixture, DEBTOR, close);
+    let by_uetr = name_original(PACS028, &format!("UETR={UETR}"));
+    fixture.assert_statuses(DEBTOR, [(by_uetr, "RJCT AB03"), (PACS028.into(), "PDNG")]);
+    fixture.register_members([EndToEndId; 2]);
+    fixture.assert_statuses(DEBTOR, [PACS008, PACS028].map(|text| (text.into(), "RJCT AM05 ORIGINAL-RJCT-AB03")));
+}
