@@ -215,7 +215,9 @@ impl Reporter<'_> {
         };
         self.write_result(result, id_argument).map_err(|error| {
             let (id, outcome) = (self.id, get_result_name(result));
-            let context = format!("cannot report the outcome of {id}, which is {outcome}; {command} gets it again");
+            let context = format!(
+                "cannot report the outcome of {id}, which is {outcome}; {command} gets it again"
+            );
             Exit::Unknown.wrap_error(error.context(context))
         })
     }

@@ -34,7 +34,8 @@ pub async fn submit_answers(
     is_proposed: bool,
 ) -> Vec<OperationResult> {
     let select_payment = |&Answer { debtor, id, reason_code }: &Answer| {
-        let describe = move || format!("member {debtor} has no certified payment {id} to this member");
+        let describe =
+            move || format!("member {debtor} has no certified payment {id} to this member");
         let selection =
             async move { Ok(find_payment(ledger, debtor, id).await?.ok_or_else(describe)) };
         (selection, reason_code)
@@ -58,7 +59,8 @@ pub(crate) async fn answer_named_payments(
     if let [reason_code, ..] = reason_codes[..]
         && reason_codes.iter().all(|other| *other == reason_code)
     {
-        let submit_selected = |selection| async move { submit_answer(selection.await, reason_code).await };
+        let submit_selected =
+            |selection| async move { submit_answer(selection.await, reason_code).await };
         return join_all(Vec::from_iter(selections.into_iter().map(submit_selected))).await;
     }
     let (mut first_codes, mut is_order_known, mut index) = (HashMap::new(), true, 0);
@@ -111,5 +113,6 @@ async fn propose_answer(
         return Ok(OperationResult::Outcome(TransferResult::Certified(latest)));
     }
     let answer = Transfer::new_answer(&latest, reason_code).with_id(TransferId::now_v7());
-    propose_action(ledger, answer.id.to_string(), Action::Answer(answer.to_bare_instruction())).await
+    propose_action(ledger, answer.id.to_string(), Action::Answer(answer.to_bare_instruction()))
+        .await
 }

@@ -53,7 +53,8 @@ pub(crate) fn build_funding_transfer(
         return transfer;
     }
     let timeout_ms = select_waiting_timeout(ledger.get_terms().timeout_ms, &transfer);
-    Transfer { creditor: OPERATOR, amount: -amount, ..transfer }.with_mode(Mode::TwoPhase, timeout_ms)
+    Transfer { creditor: OPERATOR, amount: -amount, ..transfer }
+        .with_mode(Mode::TwoPhase, timeout_ms)
 }
 
 /// Returns the result of `transfer` if its id has an entry. It sends nothing.
@@ -112,7 +113,8 @@ async fn finish_answer(
         return Ok(OperationResult::Refusal(cause.into()));
     }
     let debtor = answer.get_entry().instruction.creditor;
-    let first = find_payment(ledger, debtor, get_reported_id(proposed)).await?.ok_or(Unavailable)?;
+    let first =
+        find_payment(ledger, debtor, get_reported_id(proposed)).await?.ok_or(Unavailable)?;
     let completion = wait_for_ending(ledger, &first, answer).await?;
     Ok(OperationResult::Outcome(TransferResult::Certified(completion)))
 }

@@ -312,7 +312,8 @@ impl Submission {
         let start_transfers = stream::iter(transfers).then(|item| self.start_transfer(item));
         let pending: Vec<_> = start_transfers.collect().await;
         let results = stream::iter(pending).map(|item| self.finish_transfer(item));
-        let mut results: Vec<_> = results.buffered(MAX_CONCURRENT_CONFLICTS).boxed().collect().await;
+        let mut results: Vec<_> =
+            results.buffered(MAX_CONCURRENT_CONFLICTS).boxed().collect().await;
         self.wait_for_open_payments(&mut results, self.get_deadline()).await;
         results
     }
@@ -466,10 +467,12 @@ impl Ledger for Submission {
             let _guard = self.sending_lock.lock().await;
             self.start_transfer(transfer).await
         });
-        start.then(|pending| self.wait_for_result(pending)).then(move |result| async move { match result {
-            TransferResult::Open(_) => Box::pin(finish_open_payment(self, result)).await,
-            result => result,
-        }})
+        start.then(|pending| self.wait_for_result(pending)).then(move |result| async move {
+            match result {
+                TransferResult::Open(_) => Box::pin(finish_open_payment(self, result)).await,
+                result => result,
+            }
+        })
     }
 
     async fn compare_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> TransferResult {
@@ -503,7 +506,9 @@ impl Ledger for Submission {
     ) -> Result<CertifiedEntry, Unavailable> {
         let wait = self.get_client().wait_for_completion(first, min_height);
         let completion = self.run_until_deadline(wait).await.and_then(Result::ok);
-        completion.inspect(|x| self.settler.heights.record_header(x.get_header())).ok_or(Unavailable)
+        completion
+            .inspect(|x| self.settler.heights.record_header(x.get_header()))
+            .ok_or(Unavailable)
     }
 
     async fn find_late_completion(

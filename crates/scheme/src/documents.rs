@@ -58,6 +58,7 @@ fn render_status(status: Status, booking: Booking) -> Vec<u8> {
         inquiry: Some(Inquiry { request_id: None, message_id, message_name, detail: None }.into()),
         ..TransactionStatus::new(original, Some(entry.instruction.id), status)
     };
-    let report = StatusReport { original_id: None, original_name: None, statuses: Ok(vec![status]) };
+    let report =
+        StatusReport { original_id: None, original_name: None, statuses: Ok(vec![status]) };
     report.to_xml(&format_ledger_reference(location), time_ms)
 }

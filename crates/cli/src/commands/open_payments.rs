@@ -100,7 +100,11 @@ pub async fn cancel_transfer(
     let submission = session.create_settler()?.begin_submission();
     let first = match find_payment(&submission, session.member, id).await {
         Ok(Some(first)) => first,
-        Ok(None) => return Err(build_absence_error(&format!("{id} is no certified payment of this member"))),
+        Ok(None) => {
+            return Err(build_absence_error(&format!(
+                "{id} is no certified payment of this member"
+            )));
+        }
         Err(_) => return Err(build_absence_error("the ledger cannot be read")),
     };
     let spinner = start_spinner(format!("waiting for the outcome of {id}"));

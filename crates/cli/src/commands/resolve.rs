@@ -49,6 +49,5 @@ pub async fn run(
     if let (TransferResult::Certified(entry), Some(_)) = (&mut result, &receipt) {
         *entry = super::lookup::add_opening(&session, entry, ReadOptions::default()).await;
     }
-    Reporter { session: &session, id, receipt_file: receipt.as_deref() }
-        .report_result(&result)
+    Reporter { session: &session, id, receipt_file: receipt.as_deref() }.report_result(&result)
 }

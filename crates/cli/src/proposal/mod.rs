@@ -12,8 +12,8 @@ use pelham_client::{CertifiedEntry, Lookup, ReadOptions, TransferResult, get_key
 use pelham_config::get_parent_directory;
 use pelham_payments::{OperationResult, finish_approved_action, get_reported_id};
 use pelham_types::{
-    AccountStatus, Action, Approval, Digest, Height, Kind, OPERATOR, Operation,
-    OperationContext, Outcome, ProposedAction, Receipt, TransferId, input::parse_transfer_id,
+    AccountStatus, Action, Approval, Digest, Height, Kind, OPERATOR, Operation, OperationContext,
+    Outcome, ProposedAction, Receipt, TransferId, input::parse_transfer_id,
 };
 use serde::Serialize;
 

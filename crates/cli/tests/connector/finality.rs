@@ -11,7 +11,8 @@ fn resolving_an_id_gives_a_final_answer_and_never_pays() {
     let pay = |id| {
         cluster.run_as(0, &format!("transfer --to 1 --amount 5 --currency EUR --json --id {id}"))
     };
-    let settled = pay("A").expect_json(0);
+    let mut settled = pay("A").expect_json(0);
+    settled["already_settled"] = true.into();
     assert_eq!(cluster.run_as(0, "resolve A --json").expect_json(0), settled);
     assert_eq!(
         connector.post_body("/v1/transfers/A/resolve", "").expect_json(200)["outcome"],

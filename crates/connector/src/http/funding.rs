@@ -109,7 +109,8 @@ pub(super) async fn approve_proposal(
     let (client, instruction) = (&service.client, proposal.to_instruction());
     match (&proposal.action, instruction.kind) {
         _ if client.get_member() != OPERATOR => return Err(refuse("only an operator approves")),
-        (Action::Fund { .. }, _) | (Action::Answer(_), Kind::Accept { .. } | Kind::Reject { .. }) => {}
+        (Action::Fund { .. }, _)
+        | (Action::Answer(_), Kind::Accept { .. } | Kind::Reject { .. }) => {}
         _ => {
             return Err(refuse(
                 "the connector approves only funding and answers; use `pelham approve`",
@@ -133,7 +134,8 @@ pub(super) async fn approve_proposal(
     if proposal.approvals.len() < configuration.operator_threshold.into() {
         return Ok((StatusCode::ACCEPTED, Json(ResultView::from_proposal(proposal))));
     }
-    let (id, settler, client) = (get_reported_id(&proposal), service.settler.clone(), client.clone());
+    let (id, settler, client) =
+        (get_reported_id(&proposal), service.settler.clone(), client.clone());
     let approval = async move {
         let result = client.submit_action(&proposal).await;
         finish_approved_action(&settler.begin_submission(), &proposal, result).await

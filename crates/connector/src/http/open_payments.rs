@@ -81,7 +81,8 @@ pub(super) async fn submit_answers(
     let permits = (permit, service.admission.reserve_answers(answers.len())?);
     let ids = Vec::from_iter(answers.iter().map(|answer| answer.id));
     let submission = service.settler.begin_submission();
-    let results = async move { pelham_payments::submit_answers(&submission, &answers, false).await };
+    let results =
+        async move { pelham_payments::submit_answers(&submission, &answers, false).await };
     let results = ids.into_iter().zip(run_uncancelable(permits, results).await);
     let views = results.map(|(id, result)| render_answer(&service, id, result));
     Ok(Json(BatchResponse { results: join_all(Vec::from_iter(views)).await }))

@@ -143,7 +143,9 @@ async fn settle_list(
     parse_body: BodyParser,
 ) -> Result<Json<BatchResponse>, ApiError> {
     let results = settle_request(&service, record, request, parse_body, query.wait).await?;
-    let results = results.iter().map(|(id, result)| ResultView::new(&service.client, *id, result, query.receipt));
+    let results = results
+        .iter()
+        .map(|(id, result)| ResultView::new(&service.client, *id, result, query.receipt));
     Ok(Json(BatchResponse { results: results.collect() }))
 }
 

@@ -78,7 +78,9 @@ impl PreparedAnswer {
 
 fn explain_pending_answer(result: OperationResult) -> String {
     let cause = match &result {
-        OperationResult::Outcome(_) => return "the answer's outcome is unknown; send it again".into(),
+        OperationResult::Outcome(_) => {
+            return "the answer's outcome is unknown; send it again".into();
+        }
         OperationResult::Proposal(_) => {
             "it needs several operators' approvals; use POST /v1/answers, or `pelham accept --proposal`"
         }

@@ -27,7 +27,8 @@ pub(super) fn iter_past_routings(
 ) -> impl Iterator<Item = Routing<'_>> {
     let date = configuration.get_business_date(now_ms);
     let date_count = if configuration.directory.is_empty() { 0 } else { PAST_DATE_COUNT };
-    let end_times = (date.saturating_sub(date_count)..date).rev().map(|x| configuration.get_day_end_ms(x));
+    let end_times =
+        (date.saturating_sub(date_count)..date).rev().map(|x| configuration.get_day_end_ms(x));
     end_times.map(|end_ms| Routing::new(configuration, end_ms.saturating_sub(1)))
 }
 

@@ -110,9 +110,16 @@ impl PreparedMessage {
             }
             Request::Liquidity(message) => {
                 let (id, name) = (message.message_id.clone(), Some(message.name.clone()));
-                let transfer = PreparedLiquidityTransfer::new(configuration, signer, message, now_ms)?;
+                let transfer =
+                    PreparedLiquidityTransfer::new(configuration, signer, message, now_ms)?;
                 let rejection = transfer.get_rejection().cloned();
-                Self { id, name, rejection, liquidity_transfer: Some(transfer.into()), ..Self::default() }
+                Self {
+                    id,
+                    name,
+                    rejection,
+                    liquidity_transfer: Some(transfer.into()),
+                    ..Self::default()
+                }
             }
         })
     }

@@ -111,7 +111,11 @@ impl PreparedNotice {
         TransactionStatus { original: None, ..status }
     }
 
-    async fn inspect_conflict(&self, ledger: &impl Ledger, result: TransferResult) -> TransferResult {
+    async fn inspect_conflict(
+        &self,
+        ledger: &impl Ledger,
+        result: TransferResult,
+    ) -> TransferResult {
         let TransferResult::Conflict(entry) = result else { return result };
         match self.is_legacy_copy(ledger, &entry).await {
             Ok(true) => TransferResult::Certified(entry),

@@ -140,7 +140,9 @@ impl Search<'_> {
                 Rejection::new(Reason::UnknownOriginal, detail)
             }));
         }
-        let Some((element, id)) = selector else { return Ok(Err(self.reject_missing(&registered))) };
+        let Some((element, id)) = selector else {
+            return Ok(Err(self.reject_missing(&registered)));
+        };
         let is_identity = match registered[..] {
             // The debtor may yet register any element. The migration closes each as a duplicate of its message.
             [] => {

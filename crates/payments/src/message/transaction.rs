@@ -40,8 +40,10 @@ impl PreparedTransaction {
     /// Makes the transaction close its id, if it is valid or if time or a configuration can make it so.
     pub fn convert_to_resolution(&mut self) {
         use Reason::{InvalidDate, UnknownCreditor, UnknownCurrency};
-        let is_reversible =
-            matches!(self.get_reason(), None | Some(InvalidDate | UnknownCreditor | UnknownCurrency));
+        let is_reversible = matches!(
+            self.get_reason(),
+            None | Some(InvalidDate | UnknownCreditor | UnknownCurrency)
+        );
         self.is_resolution = !self.transaction.is_advice()
             && (is_reversible || self.directory_role != DirectoryRole::None);
     }

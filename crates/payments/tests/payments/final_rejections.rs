@@ -2,7 +2,9 @@
 
 use pelham_client::{Mode, Transfer, get_unix_time_ms};
 use pelham_types::{
-    AccountId, DirectoryEntry, IdElement::{EndToEndId, Uetr}, OPERATOR, Operation, Outcome,
+    AccountId, DirectoryEntry,
+    IdElement::{EndToEndId, Uetr},
+    OPERATOR, Operation, Outcome,
 };
 
 use crate::{
@@ -88,7 +90,10 @@ fn known_issue_a_copy_in_flight_settles_after_its_directory_entry_is_deleted() {
 fn a_refusal_that_no_directory_could_have_prevented_leaves_the_id_unused() {
     let fixture = Fixture::new(Uetr);
     replace_entry(&fixture, Some(build_entry(CREDITOR)));
-    assert_eq!(fixture.resolve_message(DEBTOR, &PACS008.replace("BKAAZZ00", "BKACZZ00")), "RJCT AG01");
+    assert_eq!(
+        fixture.resolve_message(DEBTOR, &PACS008.replace("BKAAZZ00", "BKACZZ00")),
+        "RJCT AG01"
+    );
     let misspelled = PACS008.replace("BKABZZ00", "NONEZZ00");
     fixture.assert_statuses(DEBTOR, [(misspelled, "RJCT CNOR"), (PACS008.into(), "ACSC")]);
 }
@@ -152,5 +157,8 @@ fn a_status_request_gets_no_final_status_that_a_later_registration_changes() {
     let by_uetr = name_original(PACS028, &format!("UETR={UETR}"));
     fixture.assert_statuses(DEBTOR, [(by_uetr, "RJCT AB03"), (PACS028.into(), "PDNG")]);
     fixture.register_members([EndToEndId; 2]);
-    fixture.assert_statuses(DEBTOR, [PACS008, PACS028].map(|text| (text.into(), "RJCT AM05 ORIGINAL-RJCT-AB03")));
+    fixture.assert_statuses(
+        DEBTOR,
+        [PACS008, PACS028].map(|text| (text.into(), "RJCT AM05 ORIGINAL-RJCT-AB03")),
+    );
 }

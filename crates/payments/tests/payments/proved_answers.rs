@@ -2,7 +2,8 @@
 
 use pelham_client::{CertifiedEntry, Mode, Transfer, TransferResult};
 use pelham_payments::{
-    Answer, Ledger, OperationResult, open_payments::finish_open_payment,
+    Answer, Ledger, OperationResult,
+    open_payments::finish_open_payment,
     settlement::{get_result_name, is_already_settled},
     submit_answers,
 };
@@ -49,9 +50,12 @@ fn the_first_of_two_answers_in_one_request_counts() {
         let id = reserve_payment(&fixture).get_payment_key().1;
         let format_answer = |code| {
             let agent = "<InstdAgt><FinInstnId><BICFI>BKAAZZ00</BICFI></FinInstnId></InstdAgt>";
-            format!("<TxInfAndSts><OrgnlUETR>{id}</OrgnlUETR><TxSts>{code}</TxSts>{agent}</TxInfAndSts>")
+            format!(
+                "<TxInfAndSts><OrgnlUETR>{id}</OrgnlUETR><TxSts>{code}</TxSts>{agent}</TxInfAndSts>"
+            )
         };
-        let message = replace_element(PACS002, "TxInfAndSts", &["RJCT", "ACCP"].map(format_answer).concat());
+        let message =
+            replace_element(PACS002, "TxInfAndSts", &["RJCT", "ACCP"].map(format_answer).concat());
         let report = fixture.submit_message(CREDITOR, &message);
         assert_eq!(summarize_report(&report), "RJCT MS03, RJCT MS03", "seed {seed}");
     }

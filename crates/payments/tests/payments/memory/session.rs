@@ -158,6 +158,7 @@ impl Ledger for Session {
 
     async fn submit_transfer(&self, mut transfer: Transfer) -> TransferResult {
         transfer.nonce = Some(self.network.lock_chain().rng.random());
+        transfer.start_timeout(self.network.lock_chain().get_header().time_ms);
         if let Some(bug) = self.planted_bug {
             transfer = bug.alter_submission(transfer);
         }
