@@ -395,6 +395,54 @@ fn no_vote_depends_on_a_timestamp() {
     }
 }
 
+/// Returns a scenario in round 10, in which each validator has proposed a batch that no other one finds
+/// available, and q have voted for their own proposals. Also returns the validator's proposal.
+fn stall_on_unavailable_batches(own_rank: usize) -> (Scenario, Arc<Proposal>) {
+    let mut scenario = Scenario::with_own_rank(own_rank);
+    let parent = scenario.build_notarization(BlockId { round: 9, digest: Digest([1; 32]) });
+    scenario.batches.0.insert(BATCH.name, BATCH.digest);
+    for peer in 0..5 {
+        let batch = BatchId { name: BatchName { round: 2 + peer as u64, ..BATCH.name }, ..BATCH };
+        let proposal = scenario.build_proposal(peer, parent, 0, &[batch]);
+        scenario.receive_message(peer, ConsensusMessage::Proposal(proposal.clone()));
+        scenario.receive_votes(peer..peer + 1, &proposal);
+    }
+    let Sent { mut proposals, votes, .. } = scenario.take_step(0);
+    assert_eq!(votes, proposals);
+    (scenario, proposals.remove(0))
+}
+
+#[test]
+fn stalled_round_gets_one_proposal_without_batches_at_a_time_that_no_tag_decides() {
+    for own_rank in 0..6 {
+        let (mut scenario, first) = stall_on_unavailable_batches(own_rank);
+        assert!(scenario.consensus.iter_timers_us().any(|at_us| at_us == 2 * TIMEOUTS.stall_us));
+        assert_eq!(scenario.take_step(2 * TIMEOUTS.stall_us - 1), Sent::default());
+        let [second] = &scenario.take_step(1).proposals[..] else { panic!("rank {own_rank}") };
+        assert_eq!((second.block.tag, second.block.iter_batch_names().count()), (first.block.tag, 0));
+        assert_eq!(scenario.take_step(2 * TIMEOUTS.stall_us), Sent::default());
+    }
+}
+
+#[test]
+fn only_the_first_later_proposal_without_batches_of_a_peer_gets_a_vote() {
+    let (mut scenario, _) = stall_on_unavailable_batches(5);
+    let parent = scenario.consensus.get_notarization();
+    let other_parent = scenario.build_notarization(BlockId { round: 9, digest: Digest([2; 32]) });
+    let later_proposals = [
+        (0, scenario.build_proposal(0, parent, 0, &[BATCH])),
+        (1, scenario.build_proposal(1, parent, 0, &[])),
+        (1, scenario.build_proposal(2, other_parent, 0, &[])),
+    ];
+    for (peer, proposal) in &later_proposals {
+        scenario.receive_message(*peer, ConsensusMessage::Proposal(proposal.clone()));
+    }
+    assert_eq!(scenario.take_step(0).votes, [later_proposals[1].1.clone()]);
+    scenario.receive_votes(0..3, &later_proposals[1].1);
+    scenario.take_step(1);
+    assert_eq!(scenario.consensus.get_round(), 11);
+}
+
 /// A restarted peer has proposed a second block under a tag that the validator has voted under.
 #[test]
 fn overdue_round_adopts_any_block_with_a_weak_quorum() {

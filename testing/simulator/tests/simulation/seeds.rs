@@ -38,6 +38,13 @@ fn idle_network_finalizes_while_validators_wait_for_a_certificate() {
     run_scenario(Scenario::new(2163, 10, 4 * SECOND_US).unwrap().with_faults(Family::Chaos));
 }
 
+/// Each honest proposal of one round had a batch that was available only to its proposer.
+#[test]
+fn round_ends_although_no_first_proposal_is_valid_for_another_validator() {
+    let scenario = Scenario::new(1_799_565_762_891, 6, 8 * SECOND_US).unwrap();
+    run_scenario(scenario.with_faults(Family::Rotate));
+}
+
 /// Each hash map has its own random keys, so this also fails if their order reaches any message.
 #[test]
 fn same_seed_gives_the_same_trace() {
