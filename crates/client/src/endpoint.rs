@@ -55,6 +55,8 @@ pub(crate) struct Endpoint {
     archive_refused_at: watch::Sender<Option<tokio::time::Instant>>,
     /// Whether payments were last found to wait for the member's migration.
     pub is_migration_pending: AtomicBool,
+    /// The longest message that is accepted from a validator.
+    pub max_message_bytes: usize,
 }
 
 impl Endpoint {
@@ -90,6 +92,7 @@ impl Endpoint {
             refusals: watch::Sender::default(),
             archive_refused_at: watch::Sender::default(),
             is_migration_pending: AtomicBool::new(false),
+            max_message_bytes: MAX_MESSAGE_BYTES,
         })
     }
 
@@ -314,7 +317,7 @@ impl Endpoint {
                 Err(_) => refusals.remove(&validator),
             }
         });
-        Ok(result?.split(MAX_MESSAGE_BYTES))
+        Ok(result?.split(self.max_message_bytes))
     }
 
     pub async fn connect_as(

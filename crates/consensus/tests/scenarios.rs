@@ -419,7 +419,10 @@ fn stalled_round_gets_one_proposal_without_batches_at_a_time_that_no_tag_decides
         assert!(scenario.consensus.iter_timers_us().any(|at_us| at_us == 2 * TIMEOUTS.stall_us));
         assert_eq!(scenario.take_step(2 * TIMEOUTS.stall_us - 1), Sent::default());
         let [second] = &scenario.take_step(1).proposals[..] else { panic!("rank {own_rank}") };
-        assert_eq!((second.block.tag, second.block.iter_batch_names().count()), (first.block.tag, 0));
+        assert_eq!(
+            (second.block.tag, second.block.iter_batch_names().count()),
+            (first.block.tag, 0)
+        );
         assert_eq!(scenario.take_step(2 * TIMEOUTS.stall_us), Sent::default());
     }
 }

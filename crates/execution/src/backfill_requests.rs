@@ -1,6 +1,6 @@
 //! Answers to the requests with which a peer backfills its history.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use pelham_types::{
     Height,
@@ -8,8 +8,9 @@ use pelham_types::{
 };
 
 use crate::{
-    MAX_RESPONSE_BYTES, ResponseBudget, Store, StoredBatch, error::Result,
-    peer_requests::MAX_READ_BYTES,
+    Store, StoredBatch,
+    budget::{MAX_READ_BYTES, ReadBudget, ResponseBudget},
+    error::Result,
 };
 
 impl Store {
@@ -39,31 +40,35 @@ impl Store {
         if !self.can_serve_heights(heights) {
             return Ok(PeerResponse::Unavailable);
         }
-        let mut read_budget = ResponseBudget::new(MAX_READ_BYTES);
-        let mut budget = ResponseBudget::new(MAX_RESPONSE_BYTES);
+        let mut read_budget = ReadBudget::new(MAX_READ_BYTES);
+        let mut budget = ResponseBudget::default();
         let mut bodies = Vec::new();
         for height in heights.clone() {
             let summary = self.history.read_summary(height)?;
-            let record = self.history.read_record(&summary)?;
-            let block = Arc::new(record.to_full_block());
-            if !budget.try_spend_value(&block) {
+            if !bodies.is_empty() && !read_budget.try_start_item() {
                 break;
             }
+            let list = self.load_batch_list(&summary, &mut read_budget)?;
+            let block = list.block.clone();
+            budget.charge_value(&block);
             // An observer asks for every new block, whose records in the log also hold chunks.
             let add_cached = |batch: StoredBatch| StoredBatch {
                 cached: self.pending.get_batch(&batch.id).and_then(|pending| pending.cached),
                 ..batch
             };
-            let stored: Vec<_> = (record.list_batches().into_iter().skip(skipped_count))
+            let stored: Vec<_> = (list.batches.iter().skip(skipped_count).map(StoredBatch::from))
                 .map(add_cached)
                 .take_while(|x| {
-                    x.cached.is_some() || read_budget.try_spend(x.location.get_length())
+                    let is_allowed = read_budget.try_start_item();
+                    read_budget
+                        .charge_bytes(x.cached.as_ref().map_or(x.location.get_length(), |_| 0));
+                    is_allowed
                 })
                 .collect();
             let result = self.load_leading_batches(summary.source, &stored, MAX_READ_BYTES);
             let batches: Vec<_> = (self.watch_log_read(height, result)?.iter())
                 .map(|hashed| hashed.batch.clone())
-                .take_while(|batch| budget.try_spend_value(batch))
+                .take_while(|batch| budget.try_add_item(batch))
                 .collect();
             let is_complete =
                 std::mem::take(&mut skipped_count) + batches.len() == block.batches.len();

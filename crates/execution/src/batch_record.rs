@@ -15,7 +15,7 @@ use pelham_types::{
     Instruction, wire::append_value,
 };
 
-use crate::{ResponseBudget, error::Result};
+use crate::{budget::ReadBudget, error::Result};
 
 /// The name of the validator's batch log.
 pub const LOG_NAME: &str = "log";
@@ -261,7 +261,7 @@ fn iter_source_locations(entries: &[Entry]) -> impl Iterator<Item = LogLocation>
 pub(crate) fn read_batches(
     log: &LogReader,
     batches: &[&StoredBatch],
-    budget: &mut ResponseBudget,
+    budget: &mut ReadBudget,
 ) -> Result<Vec<RecordedBatch>> {
     let locations: Vec<_> = batches.iter().map(|batch| batch.location).collect();
     let (mut decoded, mut source_locations) = (Vec::new(), Vec::new());
@@ -269,9 +269,10 @@ pub(crate) fn read_batches(
         let record = decode_record(&record).filter(|(header, _)| header.id == batch.id);
         let (header, entries) = record.ok_or_else(|| batch.create_damage_error())?;
         let get_cost = |source: LogLocation| source.get_length().max(MIN_REFERENCE_COST_BYTES);
-        if !budget.try_spend(iter_source_locations(&entries).map(get_cost).sum()) {
+        if !budget.try_start_item() {
             break;
         }
+        budget.charge_bytes(iter_source_locations(&entries).map(get_cost).sum());
         source_locations.extend(iter_source_locations(&entries));
         decoded.push((batch, header, entries));
     }
@@ -372,7 +373,7 @@ mod tests {
             let hashed = Arc::new(HashedBatch::new(&Digest::ZERO, batch));
             let written = writer.append_batch(&mut log, hashed.clone(), &chunks);
             log.sync().unwrap();
-            let budget = &mut ResponseBudget::new(1);
+            let budget = &mut ReadBudget::new(1);
             let recorded = read_batches(&log.get_reader(), &[&written], budget).unwrap().remove(0);
             assert_eq!(recorded.batch.batch, hashed.batch);
             assert_eq!(recorded.batch.bundle_digests, hashed.bundle_digests);
@@ -416,7 +417,7 @@ mod tests {
         ]);
         let batches: Vec<_> = stored.iter().collect();
         for (limit_bytes, expected_count) in [(1000, 2), (usize::MAX, 3)] {
-            let recorded = read_batches(&log, &batches, &mut ResponseBudget::new(limit_bytes));
+            let recorded = read_batches(&log, &batches, &mut ReadBudget::new(limit_bytes));
             assert_eq!(recorded.unwrap().len(), expected_count);
         }
     }
@@ -429,7 +430,7 @@ mod tests {
         let (log, stored) =
             write_batches(&Vec::from_iter(sources.chain([(&bundles[..], true); 3])));
         let batches: Vec<_> = stored[bundles.len()..].iter().collect();
-        let recorded = read_batches(&log, &batches, &mut ResponseBudget::new(1 << 20));
+        let recorded = read_batches(&log, &batches, &mut ReadBudget::new(1 << 20));
         assert_eq!(recorded.unwrap().len(), 2);
     }
 }

@@ -18,8 +18,9 @@ use pelham_storage::{FileSystem, IoContext, LogReader, Result, StorageError, sta
 use pelham_types::Height;
 
 use crate::{
-    INDEX_NAME, ResponseBudget, Store, StoreError, StoredBatch,
+    INDEX_NAME, Store, StoreError, StoredBatch,
     batch_record::read_batches,
+    budget::ReadBudget,
     height_set::{ALL_HEIGHTS, HeightSet},
     history::BatchReference,
 };
@@ -318,7 +319,7 @@ impl Store {
     pub fn check_unexecutable_batches(&self, log: &LogReader) -> Result<()> {
         let references = self.damage.report.lock().unexecutable_batches.clone();
         let batches = Vec::from_iter(references.iter().map(StoredBatch::from));
-        match read_batches(log, &Vec::from_iter(&batches), &mut ResponseBudget::new(usize::MAX)) {
+        match read_batches(log, &Vec::from_iter(&batches), &mut ReadBudget::create_unlimited()) {
             Err(StoreError::Storage(error)) if error.is_damage() => Err(error),
             _ => self.damage.report_unexecutable_batches(&[]),
         }

@@ -15,7 +15,8 @@ use pelham_ledger::{Execution, Ledger};
 use pelham_types::{BATCH_WINDOW_ROUNDS, FullBlock, HashedBatch, Header, Height};
 
 use crate::{
-    BatchWriter, RepairedBatch, ResponseBudget, Store, StoreError,
+    BatchWriter, RepairedBatch, Store, StoreError,
+    budget::ReadBudget,
     error::Result,
     height_set::HeightSet,
     history::{BatchReference, BlockRecord, BlockSummary, CopyMap, HistoryWriter, Source, Totals},
@@ -284,7 +285,7 @@ impl HistoryFetcher {
         for (sequence, (copy, original)) in
             (self.batch_count..).zip(references.iter().zip(originals))
         {
-            let budget = &mut ResponseBudget::new(usize::MAX);
+            let budget = &mut ReadBudget::create_unlimited();
             if copy.needs_repair()
                 && !store.repair.has_chunks(sequence)
                 && let Ok(chunks) = store.read_logged_chunks(Source::Executed, &original, budget)

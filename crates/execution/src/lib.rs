@@ -27,8 +27,10 @@ mod archive_state;
 mod audit;
 mod auxiliary_log;
 mod backfill_requests;
+mod batch_finder;
 mod batch_record;
 mod branch;
+mod budget;
 mod certificate_gaps;
 mod checkpoint;
 mod configuration;
@@ -72,6 +74,7 @@ pub use audit::{Audit, AuditError, AuditReport, AuditState};
 pub use batch_record::{
     BATCH_RECORD_TAG, BatchWriter, LOG_NAME, StoredBatch, decode_batch_record_id, has_signed_code,
 };
+pub use budget::MAX_RESPONSE_BYTES;
 pub use checkpoint::{Checkpoint, INDEX_NAME, read_checkpoint_height};
 pub use damage::DamageReport;
 pub use error::StoreError;
@@ -82,7 +85,6 @@ pub use history::ID_CHAIN_NAME;
 pub use id_lookups::IdLookupJob;
 pub use lost_heights::LostHeights;
 pub use open::{StoreConfig, open_store, open_store_with_config};
-pub use peer_requests::{MAX_RESPONSE_BYTES, ResponseBudget};
 pub use pending::PendingData;
 pub use progress::ExecutionProgress;
 pub use rebuild::{discard_store, recover_log};

@@ -11,7 +11,8 @@ use pelham_storage::{IndexScan, Series, StorageError, state_file};
 use pelham_types::Height;
 
 use crate::{
-    LostHeights, ResponseBudget, Store, StoreError,
+    LostHeights, Store, StoreError,
+    budget::ReadBudget,
     error::Result,
     height_set::HeightSet,
     history::{BlockSummary, Source, iter_series},
@@ -368,7 +369,7 @@ impl Store {
     fn verify_height(&self, height: Height) -> Result<u64> {
         let (summary, record, _) = self.read_height(height)?;
         self.verify_ids(summary.get_first_sequence()..summary.totals.entry_count)?;
-        let budget = &mut ResponseBudget::new(usize::MAX);
+        let budget = &mut ReadBudget::create_unlimited();
         let sequences = summary.totals.batch_count - record.batches.len() as u64..;
         for (sequence, _) in sequences.zip(&record.batches).filter(|(_, x)| x.needs_repair()) {
             match self.get_chunk_repair().read_chunks(height, sequence, budget) {
@@ -377,7 +378,7 @@ impl Store {
             }
         }
         let batch_bytes: usize = record.batches.iter().map(|x| x.location.get_length()).sum();
-        let repaired_bytes = usize::MAX - budget.get_remaining_bytes();
+        let repaired_bytes = budget.read_bytes;
         Ok(record.estimate_bytes(&summary) + (batch_bytes + repaired_bytes) as u64)
     }
 

@@ -19,7 +19,7 @@ use pelham_types::{
     peer_protocol::{BundleAddress, PeerResponse, SliceQuery},
 };
 
-use crate::{MAX_RESPONSE_BYTES, Store, StoreError, peer_requests::BatchFinder};
+use crate::{MAX_RESPONSE_BYTES, Store, StoreError, batch_finder::BatchFinder};
 
 /// One batch's chunks by bundle, without proofs. That of a known bad encoding is empty.
 type BatchChunks = Arc<[Bytes]>;
@@ -69,7 +69,7 @@ impl ChunkCaches {
 
     /// Answers `queries` if all their batches are cached. Never waits for the disk.
     pub fn get_cached_slices(&self, queries: &[SliceQuery]) -> Option<PeerResponse> {
-        select_slices(queries, |address| self.get_chunks(address).ok_or(())).ok()
+        select_slices(queries, |address| self.get_chunks(address).map(Some).ok_or(())).ok()
     }
 
     /// Returns the result of `work`, and the number of batches that its slices needed from the log.
@@ -103,21 +103,21 @@ impl Store {
         let mut finder = BatchFinder::new(self);
         select_slices(queries, |address| {
             if let Some(chunks) = self.chunk_caches.get_chunks(address) {
-                return Ok(chunks);
+                return Ok(Some(chunks));
             }
-            if !finder.has_budget() {
-                return Ok(BatchChunks::default());
+            if !finder.budget.try_start_item() {
+                return Ok(None);
             }
             MISS_COUNT.set(MISS_COUNT.get() + 1);
             let absence_key = self.chunk_caches.get_absence_key(address);
             let is_executed = address.height <= self.get_executed_height();
             let chunks = finder.read_chunks(address.height, &address.batch)?;
-            if chunks.is_empty() && is_executed && finder.has_budget() {
+            if chunks.is_empty() && is_executed {
                 self.chunk_caches.absent.lock().insert(absence_key, (), 0);
             }
             let chunks: BatchChunks = chunks.into_iter().map(|chunk| chunk.data).collect();
             insert_chunks(&self.chunk_caches.read, address.batch, chunks.clone());
-            Ok(chunks)
+            Ok(Some(chunks))
         })
     }
 }
@@ -133,10 +133,11 @@ fn insert_chunks(
     }
 }
 
-/// Returns `Unavailable` if `queries` exceed the limits of a request.
+/// Returns `Unavailable` if `queries` exceed the limits of a request. The response ends at the first
+/// batch for which `find_chunks` returns `None`.
 fn select_slices<Error>(
     queries: &[SliceQuery],
-    mut find_chunks: impl FnMut(&BundleAddress) -> Result<BatchChunks, Error>,
+    mut find_chunks: impl FnMut(&BundleAddress) -> Result<Option<BatchChunks>, Error>,
 ) -> Result<PeerResponse, Error> {
     let total_bytes: usize = queries.iter().map(count_slice_bytes).sum();
     if queries.len() > MAX_PAGE_PAYLOADS || total_bytes > MAX_RESPONSE_BYTES {
@@ -144,7 +145,7 @@ fn select_slices<Error>(
     }
     let mut slices = Vec::with_capacity(queries.len());
     for group in queries.chunk_by(|left, right| left.address.batch == right.address.batch) {
-        let chunks = find_chunks(&group[0].address)?;
+        let Some(chunks) = find_chunks(&group[0].address)? else { break };
         slices.extend(group.iter().map(|query| select_slice(&chunks, query)));
     }
     Ok(PeerResponse::Slices(slices))

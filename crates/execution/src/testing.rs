@@ -23,8 +23,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     BackfillBlock, BatchWriter, ExecutionResult, ExecutionTask, Executor, HistoryFetcher, LOG_NAME,
-    MissingBatch, RepairedBatch, ResponseBudget, Scrubber, SnapshotInstaller, Store, StoreConfig,
-    StoredBatch, batch_record::read_batches, decode_batch_record_id, error::Result,
+    MissingBatch, RepairedBatch, Scrubber, SnapshotInstaller, Store, StoreConfig, StoredBatch,
+    batch_record::read_batches, budget::ReadBudget, decode_batch_record_id, error::Result,
     open_store_with_config,
 };
 
@@ -446,7 +446,7 @@ pub fn read_batch_record(
     log: &LogReader,
     batch: &StoredBatch,
 ) -> Result<(HashedBatch, Vec<Chunk>)> {
-    let recorded = read_batches(log, &[batch], &mut ResponseBudget::new(usize::MAX))?.remove(0);
+    let recorded = read_batches(log, &[batch], &mut ReadBudget::create_unlimited())?.remove(0);
     Ok((recorded.batch, recorded.chunks))
 }
 

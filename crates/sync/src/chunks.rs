@@ -74,8 +74,7 @@ impl Holders {
     }
 
     /// Returns whether so many peers deny having a chunk of `bundle` that the others cannot
-    /// reconstruct it. A peer that does not answer may have one. The request names no other bundle,
-    /// because a full response also omits chunks.
+    /// reconstruct it. A peer that does not answer may have one.
     pub(crate) async fn is_unrecoverable(
         &self,
         bundle: &PayloadCommitment,

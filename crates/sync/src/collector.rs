@@ -306,15 +306,12 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
         response: PeerResponse,
     ) -> Verdict {
         let pieces = self.query.parse_response(holder, indexes, response);
-        // A response from the log also omits the pieces beyond its limit on disk reads.
-        let is_denial = self.holders.priority == Priority::Live
-            || pieces.iter().all(|x| matches!(x, Piece::Absent));
         let mut has_answered = false;
         for (&index, piece) in indexes.iter().zip(pieces) {
             let set = &mut self.piece_sets[index];
             match piece {
                 Piece::Absent => {
-                    has_answered |= is_denial && set.denied.insert(holder);
+                    has_answered |= set.denied.insert(holder);
                     continue;
                 }
                 Piece::Present(bytes) => set.pieces.push((holder, bytes)),

@@ -18,7 +18,8 @@ use crate::{
     downlink::{Downlink, MeteredReader},
 };
 
-/// A response holds items up to the store's limit, and one more of at most 600 KB.
+/// A response holds items up to the store's limit, or one longer item. The longest is a batch of
+/// operations under the highest `max_batch_weight`, with 3.9 MB.
 pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
 const MAX_CONNECT_ATTEMPTS: usize = 4;
 /// The timeout of one response at a time, on links that are much slower than the genesis timing.

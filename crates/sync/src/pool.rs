@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use pelham_tls::Identity;
 use pelham_types::{
     MemberSet, Network, ValidatorIndex,
-    peer_protocol::{PeerRequest, PeerResponse},
+    peer_protocol::{MAX_SNAPSHOT_HEAD_BYTES, PeerRequest, PeerResponse},
     wire,
 };
 use tokio::{sync::oneshot, time::sleep};
@@ -24,9 +24,6 @@ use crate::{
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 4;
 /// A further request cancels the oldest, so that stalled requests never block a new one.
 const MAX_REQUESTS_PER_PEER: usize = 32;
-/// A snapshot's head holds the configuration and all balances, each of which a client gets in one
-/// message. So a validator can restore whenever clients can read.
-const MAX_HEAD_BYTES: usize = 2 * pelham_types::client_protocol::MAX_MESSAGE_BYTES;
 
 #[derive(Default)]
 struct Peer {
@@ -155,7 +152,7 @@ async fn exchange_on_stream(
     request: &PeerRequest,
 ) -> Option<PeerResponse> {
     let is_head = matches!(request, PeerRequest::SnapshotHead);
-    reader.set_max_message_bytes(if is_head { MAX_HEAD_BYTES } else { MAX_MESSAGE_BYTES });
+    reader.set_max_message_bytes(if is_head { MAX_SNAPSHOT_HEAD_BYTES } else { MAX_MESSAGE_BYTES });
     writer.write_message(&wire::encode_peer_message(0, request)).await.ok()?;
     let (_, response) = wire::decode_peer_message(&reader.read_message().await?).ok()?;
     let idle_streams = &mut state.lock().idle_streams;

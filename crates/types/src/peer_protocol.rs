@@ -14,6 +14,9 @@ use crate::{Batch, BatchId, BlockId, CertifiedHeader, Digest, FullBlock, Header,
 pub const MAX_RESPONSE_BLOCKS: usize = 128;
 /// The most batches, bundles or links that one request may name.
 pub const MAX_REQUEST_ITEMS: usize = 256;
+/// A snapshot's head holds the configuration and all balances, each of which a client gets in one
+/// message. So a validator or an observer can restore whenever clients can read.
+pub const MAX_SNAPSHOT_HEAD_BYTES: usize = 2 * crate::client_protocol::MAX_MESSAGE_BYTES;
 /// More queries than fit in the longest request.
 const MAX_SLICE_QUERIES: usize = 1024;
 
@@ -107,7 +110,8 @@ pub enum PeerRequest {
     SnapshotParts(Vec<PartId>),
 }
 
-/// A response. It may hold any part of what was requested, or nothing.
+/// A response. It may hold any part of what was requested, or nothing. A `None` among its chunks or
+/// slices means that the responder does not hold that chunk; at a limit, the list ends instead.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum PeerResponse {
     /// Answers [`PeerRequest::Certificate`].

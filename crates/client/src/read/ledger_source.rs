@@ -9,7 +9,7 @@ use pelham_types::{
     CertifiedConfiguration, ClientKeys, Epoch, Height, Network, OPERATOR, ProofError,
     ValidatorIndex,
     client_protocol::{ClientRequest, ServerMessage},
-    peer_protocol::{PeerRequest, PeerResponse},
+    peer_protocol::{MAX_SNAPSHOT_HEAD_BYTES, PeerRequest, PeerResponse},
 };
 
 use super::Reader;
@@ -31,7 +31,9 @@ impl LedgerSource {
     ) -> Result<Self, KeyError> {
         let member = network.genesis_configuration.find_owner(&keys).unwrap_or(OPERATOR);
         let options = ClientOptions { observer_address: None, ..options };
-        Ok(Self(Reader::start(Endpoint::new(network, member, keys, options)?.into(), None)))
+        let mut endpoint = Endpoint::new(network, member, keys, options)?;
+        endpoint.max_message_bytes = MAX_SNAPSHOT_HEAD_BYTES;
+        Ok(Self(Reader::start(endpoint.into(), None)))
     }
 
     /// Returns the newest committee that has been verified.

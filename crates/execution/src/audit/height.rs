@@ -7,8 +7,8 @@ use pelham_types::{CertifiedHeader, HashedBatch, Height, client_protocol::OBSERV
 
 use super::{AuditError, require, source::Source};
 use crate::{
-    ResponseBudget,
     batch_record::{RecordedBatch, read_batches},
+    budget::ReadBudget,
     executed_block::iter_bundles,
     history::{BlockRecord, BlockSummary, Source as HeightSource},
     repair::are_chunks_valid,
@@ -85,7 +85,7 @@ impl VerifiedHeight {
 
     fn read_batches(&mut self, source: &Source, height: Height) -> Result<(), AuditError> {
         let (stored, budget) =
-            (self.record.list_executed_batches(), &mut ResponseBudget::new(usize::MAX));
+            (self.record.list_executed_batches(), &mut ReadBudget::create_unlimited());
         let log = source.history.get_copy_log(self.summary.source).unwrap_or(Ok(&source.log))?;
         let records = read_batches(log, &Vec::from_iter(&stored), budget)?;
         let first_sequence = source.history.read_totals(height - 1)?.batch_count;

@@ -15,8 +15,9 @@ use pelham_types::{BATCH_WINDOW_ROUNDS, BatchId, HashedBatch, Height};
 
 use super::{CHUNK_LOG_NAME, ChunkRepair, RepairedBatch, are_chunks_valid};
 use crate::{
-    LOG_NAME, ResponseBudget, Store, StoreError, StoredBatch,
+    LOG_NAME, Store, StoreError, StoredBatch,
     batch_record::{RecordedBatch, read_batches},
+    budget::ReadBudget,
     decode_batch_record_id,
     error::Result,
     history::{BlockSummary, Source},
@@ -116,7 +117,7 @@ impl ChunkRepair<'_> {
                 else {
                     continue;
                 };
-                match read_batches(log, &[batch], &mut ResponseBudget::new(usize::MAX)) {
+                match read_batches(log, &[batch], &mut ReadBudget::create_unlimited()) {
                     Ok(mut recorded) => {
                         let RecordedBatch { batch: HashedBatch { batch: content, .. }, chunks } =
                             recorded.remove(0);

@@ -24,8 +24,9 @@ pub use self::import::CHUNK_LOG_NAMES;
 pub use self::inspection::RepairedChunks;
 use self::queue::RepairQueue;
 use crate::{
-    PayloadCommitment, ResponseBudget, Store,
+    PayloadCommitment, Store,
     auxiliary_log::AuxiliaryLog,
+    budget::ReadBudget,
     error::Result,
     height_set::HeightSet,
     history::History,
@@ -266,7 +267,7 @@ impl ChunkRepair<'_> {
         &self,
         height: Height,
         sequence: u64,
-        budget: &mut ResponseBudget,
+        budget: &mut ReadBudget,
     ) -> Result<Vec<Option<Chunk>>> {
         let Self { store, files } = self;
         let read_location = || files.locations.read_slot(sequence);
@@ -276,8 +277,8 @@ impl ChunkRepair<'_> {
         }
         // A repair writes the location before it finishes the height, so this read cannot miss it.
         let (location, result) = match read_location() {
-            Ok(Some(x)) if !budget.try_spend(x.record.get_length()) => return Ok(Vec::new()),
             Ok(Some(x)) => {
+                budget.charge_bytes(x.record.get_length());
                 let record = files.log.get_reader().and_then(|log| log.read(x.record));
                 (Some(x), record.and_then(|record| decode_record(sequence, &record)))
             }

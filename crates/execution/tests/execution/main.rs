@@ -9,6 +9,7 @@ mod damage;
 mod groups;
 mod idle_heights;
 mod known_issues;
+mod largest_items;
 mod old_entries;
 mod old_ids;
 mod peer_requests;

@@ -83,7 +83,7 @@ fn invalid_requests_get_nothing_and_large_ones_a_bounded_response() {
         PeerRequest::Chunks(vec![address; MAX_REQUEST_ITEMS]),
     ] {
         let size_bytes = wire::to_bytes(&store.handle_peer_request(&request)).len();
-        assert!((MAX_RESPONSE_BYTES..MAX_RESPONSE_BYTES + 20_000).contains(&size_bytes));
+        assert!((MAX_RESPONSE_BYTES - 20_000..MAX_RESPONSE_BYTES + 8).contains(&size_bytes));
     }
 }
 
