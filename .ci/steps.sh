@@ -54,7 +54,8 @@ execute_step() {
 }
 
 record_result() {
-    printf '%-7s %-28s %sto %d s\n' "$step_result" "$1" "${step_interval-}" "$SECONDS"
+    printf '%-7s %-28s %sto %d s, load average %s\n' \
+        "$step_result" "$1" "${step_interval-}" "$SECONDS" "$(cut -d ' ' -f 1 /proc/loadavg)"
     echo "$step_result" >"$log_directory/$1.result"
 }
 
@@ -66,7 +67,7 @@ lower_priority() { renice --priority 19 "$BASHPID" >/dev/null; }
 # Adds a line to the final report.
 add_note() { echo "$*" >>"$log_directory/notes"; }
 
-# Prints the notes and the logs of the failed steps. Fails unless every step has passed.
+# Prints the end of each failed step's log, and the notes. Fails unless every step has passed.
 report_steps() {
     local name failed_names=() passed_count=0
     wait_for_steps
@@ -78,7 +79,7 @@ report_steps() {
     done
     for name in "${failed_names[@]}"; do
         printf '\n== FAILED %s\n' "$name"
-        cat "$log_directory/$name.log" || true
+        tail -n 300 "$log_directory/$name.log" || true
     done
     printf '\n== %d of %d steps passed in %d s; the logs are in %s\n' \
         "$passed_count" "${#step_names[@]}" "$SECONDS" "$log_directory"

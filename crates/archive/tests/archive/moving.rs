@@ -315,7 +315,7 @@ fn migration_and_moves_survive_power_loss_at_every_operation() {
     let mut validator =
         TestValidator::open(disk.clone(), CHAIN.network.clone(), OWN_INDEX, config).unwrap();
     execute_to(&mut validator, 100, true).unwrap();
-    let (unsegmented, mut rng) = (disk.take_snapshot(), rand::rng());
+    let (unsegmented, mut rng) = (disk.take_snapshot(), pelham_seed::create_rng());
     for operation_count in 0..40 {
         disk.restore_snapshot(&unsegmented);
         disk.fail_after_operations(Some(operation_count));

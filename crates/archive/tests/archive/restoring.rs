@@ -7,12 +7,13 @@ use pelham_archive::{
     testing::{ArchiveFault, MemoryBackend},
 };
 use pelham_execution::{ID_CHAIN_NAME, Scrubber, StoreError, testing::audit_directory};
+use pelham_seed::create_rng;
 use pelham_storage::Series;
 use pelham_types::{
     AccountId, Height,
     peer_protocol::{PeerRequest, PeerResponse},
 };
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::Rng;
 
 use crate::{CHAIN, OWN_INDEX, Process, assert_unavailable, create_archived_ledger};
 
@@ -48,12 +49,6 @@ impl Process {
         let report = audit_directory(self.file_system.clone(), CHAIN.network.clone(), OWN_INDEX);
         assert_eq!(report.unwrap().unrepaired_batch_count, 0);
     }
-}
-
-fn create_rng() -> StdRng {
-    let seed = rand::random();
-    println!("seed = {seed}");
-    StdRng::seed_from_u64(seed)
 }
 
 #[test]

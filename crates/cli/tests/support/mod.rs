@@ -5,6 +5,7 @@
 
 pub mod clock;
 pub mod golden;
+mod logs;
 
 use std::{
     fs,
@@ -152,10 +153,8 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
-        for index in (0..6).filter(|_| thread::panicking()) {
-            let log = fs::read_to_string(self.cluster.get_log_file(ValidatorIndex(index)))
-                .unwrap_or_default();
-            eprintln!("--- log of validator {index}\n{log}");
+        if thread::panicking() {
+            logs::save_logs(self.directory.path());
         }
         self.validators.clear();
         self.cluster.remove_mirrors();

@@ -74,7 +74,7 @@ fn nonzero_padding_is_a_bad_encoding() {
 /// Covers both of the library's rates, and its rule for equal powers of two.
 #[test]
 fn slices_of_any_sufficient_subset_decode_a_range_in_every_small_code() {
-    let mut rng = rand::rng();
+    let mut rng = pelham_seed::create_rng();
     let small_codes = (1..=36).flat_map(|total| (1..=total).map(move |count| (count, total)));
     for (data_count, total_count) in small_codes.chain([(34, 120), (72, 256), (171, 256)]) {
         let code = ErasureCode::new(data_count, total_count);

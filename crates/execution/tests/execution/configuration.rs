@@ -188,7 +188,7 @@ fn generate_chain(seed: u64, fork: Option<(Height, u64)>) -> TestChain {
 #[test]
 fn skips_match_full_execution_in_random_orders_of_changes_and_repeats() {
     for _ in 0..40 {
-        let seed = rand::random();
+        let seed = pelham_seed::draw_seed();
         println!("seed {seed}");
         let chain = generate_chain(seed, None);
         let (disk, validator) = execute_chain(&chain, true);
@@ -201,7 +201,7 @@ fn skips_match_full_execution_in_random_orders_of_changes_and_repeats() {
 #[test]
 fn skips_match_full_execution_across_branches_restarts_and_snapshots() {
     for _ in 0..40 {
-        let seed = rand::random();
+        let seed = pelham_seed::draw_seed();
         println!("seed {seed}");
         let (chain, mut random) = (generate_chain(seed, None), StdRng::seed_from_u64(!seed));
         let (mut disk, last_height) = (MemoryFileSystem::new(seed), chain.get_height());

@@ -7,6 +7,7 @@ use pelham_mesh::{
     Connectivity, Content, Endpoint, EndpointConfig, LinkTiming, PacketId, PacketSink, Priority,
     Publication, Reception, feign_loss,
 };
+use pelham_seed::create_rng;
 use pelham_types::ValidatorIndex;
 use rand::Rng;
 
@@ -61,7 +62,7 @@ fn create_endpoint(own_index: usize, validator_count: usize) -> Endpoint<u32> {
         min_pause_us: 80_000,
         min_responsive_count: 1,
     };
-    Endpoint::new(config, rand::random())
+    Endpoint::new(config, create_rng().random())
 }
 
 impl Cluster {
@@ -178,7 +179,7 @@ fn slow_link_without_loss_stops_repeating() {
 
 #[test]
 fn every_message_arrives_once_under_heavy_loss() {
-    let (mut cluster, mut rng) = (Cluster::start_connected(2, 1400), rand::rng());
+    let (mut cluster, mut rng) = (Cluster::start_connected(2, 1400), create_rng());
     let create_message = |index: u32| vec![index as u8; 1 + (index as usize * 7919) % 20_000];
     let priorities = [Priority::Urgent, Priority::Normal, Priority::Background, Priority::Optional];
     for index in 1..=60 {
@@ -238,7 +239,7 @@ fn no_periodic_cut_off_keeps_an_urgent_message_from_arriving() {
     for (cut_off_ms, period_ms) in [(0, 10), (0, 30), (0, 80), (3000, 80), (3000, 165), (3000, 250)]
     {
         let (mut cluster, phase_ms) =
-            (Cluster::start_connected(3, 1400), rand::random_range(0..250));
+            (Cluster::start_connected(3, 1400), create_rng().random_range(0..250));
         cluster.publish(0, 1, b"vote", Priority::Urgent);
         cluster.run(1 + cut_off_ms, spare_all_but_2);
         cluster.run(30_000, |now_ms, packet| {
@@ -275,7 +276,7 @@ fn every_packet_of_a_cut_off_counts_alone_and_also_for_a_new_process() {
 fn windows_shorter_than_a_round_trip_deliver_every_needed_message() {
     for (cut_off_ms, period_ms) in [(0, 30), (0, 80), (3000, 30), (3000, 80), (3000, 125)] {
         let (mut cluster, phase_ms) =
-            (Cluster::start_connected(3, 1400), rand::random_range(0..250));
+            (Cluster::start_connected(3, 1400), create_rng().random_range(0..250));
         let priorities = [Priority::Urgent, Priority::Normal, Priority::Background];
         for (topic, priority) in (1..).zip(priorities) {
             cluster.publish(0, topic, &[topic as u8; 5000], priority);
@@ -474,7 +475,7 @@ fn cut_offs_do_not_limit_the_packet_size() {
 
 #[test]
 fn link_shrinks_its_packets_when_a_lossy_path_drops_large_ones() {
-    let (mut cluster, mut rng) = (Cluster::start_connected(2, 9000), rand::rng());
+    let (mut cluster, mut rng) = (Cluster::start_connected(2, 9000), create_rng());
     cluster.publish(0, 1, &[1; 5000], Priority::Normal);
     for _ in 0..2000 {
         cluster.publish(0, 0, b"vote", Priority::Urgent);

@@ -16,7 +16,8 @@ fn read_file(file: &SegmentedFile) -> Vec<u8> {
 
 #[test]
 fn segmented_file_equals_a_vector_after_each_sync_and_power_loss() {
-    let (disk, mut rng, mut expected) = (MemoryFileSystem::new(0), rand::rng(), Vec::new());
+    let (disk, mut rng, mut expected) =
+        (MemoryFileSystem::new(0), pelham_seed::create_rng(), Vec::new());
     let mut file = SegmentedFile::open(disk.clone(), "file").unwrap();
     for step in 0..2000 {
         let offset = rng.random_range(0..3000);

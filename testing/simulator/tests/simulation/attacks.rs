@@ -124,7 +124,8 @@ fn committed_schedules_are_those_of_120_validators() {
 fn every_mutation_silences_exactly_k_honest_validators() {
     let (strategies, methods) =
         (Strategy::value_variants().into(), Method::value_variants().into());
-    let (space, mut rng) = (SearchSpace { strategies, methods, reaction_us: None }, rand::rng());
+    let (space, mut rng) =
+        (SearchSpace { strategies, methods, reaction_us: None }, pelham_seed::create_rng());
     let mut attack = space.draw_attack(&mut rng);
     for validator_count in [4, 13, 24, 120].repeat(100) {
         let bounds = FaultBounds::from_validator_count(validator_count).unwrap();
@@ -143,7 +144,7 @@ fn search_keeps_the_attacks_with_the_highest_latency() {
     for reaction_us in [None, Some(0)] {
         let (strategies, methods) = (vec![Strategy::Silent], vec![Method::Cut]);
         let space = SearchSpace { strategies, methods, reaction_us };
-        let mut search = Search::new(testbed, space, 6, rand::random());
+        let mut search = Search::new(testbed, space, 6, pelham_seed::draw_seed());
         search.run_generation().unwrap();
         let [(attack, first), (_, second)] = search.run_generation().unwrap() else {
             panic!("a third of 6 attacks must survive");

@@ -133,7 +133,7 @@ fn impaired_voter_and_second_block_do_not_stop_finalization() {
 fn transfers_are_certified_while_all_honest_links_are_intermittent() {
     const PERIOD_US: u64 = 210_000;
     const CUT_OFF_US: u64 = 150_000;
-    let (seed, end_us) = (rand::random(), 11 * SECOND_US);
+    let (seed, end_us) = (pelham_seed::draw_seed(), 11 * SECOND_US);
     let scenario = Scenario::new(seed, 13, end_us).unwrap();
     let honest = scenario.get_members().subtract(&scenario.get_corruptible());
     let faults = (SECOND_US..end_us - CUT_OFF_US)
