@@ -120,16 +120,16 @@ impl ConnectionPool {
         self.connections.lock().get(&validator).map_or(0, ConnectionHandle::count_received_bytes)
     }
 
-    /// Returns whether a large message of `validator`, or else of any, has partly arrived and has
-    /// grown since the last call with `sizes`.
+    /// Returns whether a large message of a validator that `is_source` accepts has partly arrived,
+    /// and has grown since the last call with `sizes`.
     pub fn check_progress(
         &self,
-        validator: Option<ValidatorIndex>,
+        is_source: impl Fn(ValidatorIndex) -> bool,
         sizes: &mut PartialSizes,
     ) -> bool {
         let connections = self.connections.lock();
-        let receiving = (connections.iter())
-            .filter(|(index, x)| x.is_receiving() && validator.is_none_or(|only| only == **index));
+        let receiving =
+            (connections.iter()).filter(|(index, x)| x.is_receiving() && is_source(**index));
         let current = receiving.map(|(&index, x)| (index, x.count_received_bytes())).collect();
         let previous = std::mem::replace(sizes, current);
         !sizes.is_subset(&previous)

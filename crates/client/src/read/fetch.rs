@@ -4,7 +4,7 @@
 //! it only once f + k + 1 validators have made it, because one of them is then honest and current.
 //! So a [`Fetch`] returns one verified answer at a time, and its caller decides when to stop.
 
-use std::time::Duration;
+use std::{cell::RefCell, pin::pin, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pelham_flow::{HedgedFetch, Redundancy, Verdict};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Reader,
-    connection::{PartialSizes, Response},
+    connection::Response,
     download::Part,
     link_probe::PageSources,
     ranked_peers::{RankedPeers, RequestTracker},
@@ -25,9 +25,6 @@ use crate::ReadError;
 
 /// The time between two checks whether a postponed hedge is due.
 const PACING_INTERVAL_US: u64 = 25_000;
-/// The read timeouts that a page of entries may take while it is arriving. The count is limited
-/// because a validator can trickle for ever.
-pub(super) const MAX_PAGE_TIMEOUT_COUNT: u32 = 30;
 
 /// A response that no honest validator sends.
 #[derive(Debug, thiserror::Error)]
@@ -173,50 +170,57 @@ impl<'a> Fetch<'a> {
         let (is_part, is_page, pinned) = (self.part.is_some(), self.is_page_request(), self.pinned);
         let is_entry_read =
             matches!(self.request, ClientRequest::Lookup { .. } | ClientRequest::Payloads { .. });
-        let mut partial_sizes = PartialSizes::new();
-        let mut is_arriving = || reader.connections.check_progress(pinned, &mut partial_sizes);
-        let wait_for_timeout = async {
-            sleep_until(deadline).await;
-            for _ in (1..MAX_PAGE_TIMEOUT_COUNT).take_while(|_| is_page && is_arriving()) {
-                sleep_until(reader.get_deadline()).await;
+        let mut timeout = pin!(async {
+            if is_page {
+                let is_source = |validator| pinned.is_none_or(|only| only == validator);
+                reader.wait_for_page_timeout(deadline, is_source).await;
+            } else {
+                sleep_until(deadline).await;
             }
             let get_wait = || reader.endpoint.options.read_timeout + deadline.elapsed();
             while is_part && reader.may_exceed_timeout(get_wait()) {
                 sleep(Duration::from_micros(PACING_INTERVAL_US)).await;
             }
-        };
-        let read = async {
-            loop {
-                let (validator, response, tracker) = self.next_response(missing_count).await;
-                if is_entry_read
-                    && matches!(response, Ok(ServerMessage::Refused(Refusal::ArchiveUnavailable)))
-                {
-                    reader.endpoint.record_archive_refusal();
-                }
-                let result = judge_response(validator, response, &verify).await;
-                let verdict = result.as_ref().map_or_else(|error| error.0, |_| Verdict::Complete);
-                tracker.record_verdict(verdict);
-                let now_us = peers.get_time_us();
-                self.hedging.handle_response(now_us, &peers.ranking.lock(), validator, verdict);
-                match result {
-                    Ok(answer) => {
-                        self.answered.insert(validator);
-                        self.part.inspect(|part| part.record_answer(validator));
-                        return Ok(answer);
+        });
+        // The timeout ends the wait for responses, but not the verification of those that have arrived.
+        let mut is_expired = false;
+        loop {
+            let (validator, response, tracker) = if is_expired {
+                let arrived = self.responses.next().now_or_never().flatten();
+                arrived.ok_or_else(|| reader.build_timeout_error(&self.cause))?
+            } else {
+                tokio::select! {
+                    biased;
+                    () = &mut timeout => {
+                        is_expired = true;
+                        continue;
                     }
-                    Err((Verdict::Invalid, reason)) if self.pinned.is_some() => {
-                        return Err(ReadError::InvalidResponse { validator, reason });
-                    }
-                    Err((_, reason)) => self.cause = format!("validator {validator}: {reason}"),
+                    arrived = self.next_response(missing_count) => arrived,
                 }
+            };
+            self.in_flight.remove_source(validator);
+            if is_entry_read
+                && matches!(response, Ok(ServerMessage::Refused(Refusal::ArchiveUnavailable)))
+            {
+                reader.endpoint.record_archive_refusal();
             }
-        };
-        let result = tokio::select! {
-            biased;
-            result = read => Some(result),
-            () = wait_for_timeout => None,
-        };
-        result.ok_or_else(|| self.reader.build_timeout_error(&self.cause))?
+            let result = judge_response(validator, response, &verify).await;
+            let verdict = result.as_ref().map_or_else(|error| error.0, |_| Verdict::Complete);
+            tracker.record_verdict(verdict);
+            let now_us = peers.get_time_us();
+            self.hedging.handle_response(now_us, &peers.ranking.lock(), validator, verdict);
+            match result {
+                Ok(answer) => {
+                    self.answered.insert(validator);
+                    self.part.inspect(|part| part.record_answer(validator));
+                    return Ok(answer);
+                }
+                Err((Verdict::Invalid, reason)) if self.pinned.is_some() => {
+                    return Err(ReadError::InvalidResponse { validator, reason });
+                }
+                Err((_, reason)) => self.cause = format!("validator {validator}: {reason}"),
+            }
+        }
     }
 
     fn is_page_request(&self) -> bool {
@@ -236,15 +240,15 @@ impl<'a> Fetch<'a> {
             let wait_for_hedge = async move {
                 peers.wait_until(poll_at_us).await;
                 if let Some(sources) = sources {
+                    if let Some(pause_end) = reader.get_hedge_pause_end(&sources) {
+                        sleep_until(pause_end).await;
+                    }
                     Box::pin(reader.wait_for_spare_link(sources)).await;
                 }
             };
             tokio::select! {
                 biased;
-                Some(result) = self.responses.next() => {
-                    self.in_flight.remove_source(result.0);
-                    return result;
-                }
+                Some(result) = self.responses.next() => return result,
                 () = wait_for_hedge => {}
             }
             let now_us = self.peers.get_time_us();
@@ -260,22 +264,31 @@ impl<'a> Fetch<'a> {
 
     /// Returns the time at which further requests may be due.
     fn send_requests(&mut self, missing_count: usize) -> Option<u64> {
+        let is_page = self.is_page_request();
         let Self { reader, request, peers, hedging, responses, answered, part, .. } = self;
         if part.is_some_and(Part::is_retired) {
             return None;
         }
-        let (now_us, is_useful) = (peers.get_time_us(), |peer| !answered.contains(peer));
+        let is_paused = |sources: &_| is_page && reader.get_hedge_pause_end(sources).is_some();
+        let (now_us, sources) = (peers.get_time_us(), RefCell::new(&mut self.in_flight));
+        // The hedging asks each peer that this accepts, so one poll cannot exceed the limit of sources.
+        let accept_peer = |peer| {
+            let is_useful = !answered.contains(peer) && !is_paused(&sources.borrow());
+            if is_useful {
+                sources.borrow_mut().add_source(&reader.connections, peer);
+            }
+            is_useful
+        };
         let validators =
-            hedging.poll_requests(now_us, &peers.ranking.lock(), missing_count, is_useful);
+            hedging.poll_requests(now_us, &peers.ranking.lock(), missing_count, accept_peer);
         for validator in validators {
             let response = reader.connections.send_request(validator, request.clone());
             let tracker = peers.track_request(validator);
             responses.push(response.map(move |x| (validator, x, tracker)).boxed());
             part.inspect(|part| part.record_request(validator));
-            self.in_flight.add_source(&reader.connections, validator);
             self.requested_at_us = now_us;
         }
-        hedging.get_deadline_us(now_us)
+        if is_paused(&self.in_flight) { Some(now_us) } else { hedging.get_deadline_us(now_us) }
     }
 }
 

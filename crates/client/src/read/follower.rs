@@ -14,9 +14,10 @@
 //! also fill a slow link. So beside an arriving page, a validator joins only after a probe of the
 //! link, except in the first second of a current stream's page.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::ready, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::future::OptionFuture;
+use parking_lot::Mutex;
 use pelham_flow::{
     Verdict,
     config::{FAULT_MEMORY_US, LARGE_PAGE_ENTRIES, PAGE_SOURCE_COUNT},
@@ -28,16 +29,12 @@ use pelham_types::{
 use tokio::{
     sync::mpsc,
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{
-    Reader,
-    account_page::AccountPageQuery,
-    connection::{PartialSizes, Response},
-    fetch::{MAX_PAGE_TIMEOUT_COUNT, judge_response},
-    link_probe::PageSources,
-    page::Page,
+    Reader, account_page::AccountPageQuery, connection::Response, fetch::judge_response,
+    link_probe::PageSources, page::Page,
 };
 use crate::ReadError;
 
@@ -66,7 +63,8 @@ struct Follower {
     /// The last time at which another source won while the primary was a whole page behind.
     primary_lagged_at: Instant,
     requests: JoinSet<(ValidatorIndex, Cursor, bool, Response)>,
-    in_flight: PageSources,
+    /// The timeout of a race reads it too.
+    in_flight: Arc<Mutex<PageSources>>,
     /// Whether the last page has reached the newest block.
     is_current: bool,
     next_allowed_at: BTreeMap<ValidatorIndex, Instant>,
@@ -93,7 +91,7 @@ pub(super) async fn follow_ledger(
         primary_cursor: query.from,
         primary_lagged_at: Instant::now(),
         requests: JoinSet::new(),
-        in_flight: PageSources::default(),
+        in_flight: Arc::default(),
         is_current: false,
         next_allowed_at: BTreeMap::new(),
         explored_at: Instant::now(),
@@ -129,23 +127,8 @@ fn order_sources(validator_order: &[ValidatorIndex], partition: Partition) -> Ve
 
 impl Follower {
     async fn read_page(&mut self) -> Result<Page, ReadError> {
-        let (started_at, mut cause) = (Instant::now(), "no validator answered".to_string());
-        let (mut timeout_count, mut partial_sizes) = (0, PartialSizes::new());
-        let page = loop {
-            let deadline = self.reader.get_deadline();
-            if let Ok(page) = timeout_at(deadline, self.race_sources(started_at, &mut cause)).await
-            {
-                break page;
-            }
-            timeout_count += 1;
-            // After an error, the caller may drop the stream, and with it the partial page.
-            if timeout_count == MAX_PAGE_TIMEOUT_COUNT
-                || !self.is_receiving()
-                || !self.reader.connections.check_progress(None, &mut partial_sizes)
-            {
-                return Err(self.reader.build_timeout_error(&cause));
-            }
-        };
+        let started_at = Instant::now();
+        let page = self.race_sources(started_at).await?;
         if self.primary_cursor < self.query.from {
             self.primary_lagged_at = Instant::now();
             if self.primary != self.reader.endpoint.validator_order[0] {
@@ -164,40 +147,54 @@ impl Follower {
         Ok(page)
     }
 
-    async fn race_sources(&mut self, started_at: Instant, cause: &mut String) -> Page {
+    async fn race_sources(&mut self, started_at: Instant) -> Result<Page, ReadError> {
         let (reader, next) = (self.reader.clone(), self.query.from);
+        // After an error, the caller may drop the stream, and with it a partial page.
+        let in_flight = Arc::clone(&self.in_flight);
+        let is_source = |validator| in_flight.lock().has_source(validator);
+        let mut timeout = pin!(reader.wait_for_page_timeout(reader.get_deadline(), is_source));
+        let (mut is_expired, mut cause) = (false, "no validator answered".to_string());
         // The readers of a bank's partitions would together overload its lagging validator.
         let is_primary_spare = self.source_count > 1
             && self.query.partition != Partition::ALL
             && self.primary != self.sources[0];
         let mut link_probe = None;
         loop {
-            self.start_request(self.primary, next, is_primary_spare);
-            for index in 0..self.source_count.min(self.sources.len()) {
-                self.start_request(self.sources[index], next, index > 0);
+            if !is_expired {
+                self.start_request(self.primary, next, is_primary_spare);
+                for index in 0..self.source_count.min(self.sources.len()) {
+                    self.start_request(self.sources[index], next, index > 0);
+                }
             }
-            // A page of a backlog is not due before its own interval has passed.
-            let since =
-                if self.is_current { self.explored_at } else { self.explored_at.max(started_at) };
-            let explore_at = since + self.exploration_interval;
+            let explore_at = self.get_exploration_time(started_at);
+            // The timeout ends the wait for responses, but not the verification of those that have arrived.
             let (validator, from, is_probe, response) = tokio::select! {
-                Some(Ok(result)) = self.requests.join_next() => result,
-                () = sleep_until(explore_at), if link_probe.is_none() => {
+                biased;
+                () = &mut timeout, if !is_expired => {
+                    is_expired = true;
+                    continue;
+                }
+                Some(Ok(result)) = self.requests.join_next(), if !is_expired => result,
+                () = sleep_until(explore_at), if !is_expired && link_probe.is_none() => {
                     // The pushes of a current stream are partial messages too.
                     if self.is_current && started_at.elapsed() < MAX_EXPLORATION_INTERVAL {
                         self.explore_validator();
                     } else {
-                        link_probe = Some(Box::pin(reader.wait_for_spare_link(self.in_flight.clone())));
+                        link_probe = Some(Box::pin(reader.wait_for_spare_link(in_flight.lock().clone())));
                     }
                     continue;
                 }
-                Some(()) = OptionFuture::from(link_probe.as_mut()) => {
+                Some(()) = OptionFuture::from(link_probe.as_mut()), if !is_expired => {
                     link_probe = None;
                     self.explore_validator();
                     continue;
                 }
+                () = ready(()), if is_expired => match self.requests.try_join_next() {
+                    Some(Ok(result)) => result,
+                    _ => return Err(reader.build_timeout_error(&cause)),
+                },
             };
-            self.in_flight.remove_source(validator);
+            in_flight.lock().remove_source(validator);
             if is_probe && matches!(response, Ok(ServerMessage::Header(_))) {
                 if from == next && (!self.is_receiving() || std::mem::take(&mut self.may_copy)) {
                     self.start_request(validator, next, false);
@@ -222,11 +219,11 @@ impl Follower {
                     self.sources.insert(0, validator);
                     page.entries.retain(|entry| entry.get_cursor() >= next);
                     if page.next > next {
-                        return page;
+                        return Ok(page);
                     }
                 }
                 Err((verdict, reason)) => {
-                    *cause = format!("validator {validator}: {reason}");
+                    cause = format!("validator {validator}: {reason}");
                     let factor = if verdict == Verdict::Invalid { INVALID_DELAY_FACTOR } else { 1 };
                     let allowed_at = Instant::now() + factor * reader.retry_delay;
                     self.next_allowed_at.insert(validator, allowed_at);
@@ -236,8 +233,19 @@ impl Follower {
         }
     }
 
+    /// Returns the time at which one more validator joins the race that began at `started_at`.
+    fn get_exploration_time(&self, started_at: Instant) -> Instant {
+        if self.is_current {
+            return self.explored_at + self.exploration_interval;
+        }
+        // A page of a backlog is not due before its own interval has passed.
+        let due_at = self.explored_at.max(started_at) + self.exploration_interval;
+        let pause_end = self.reader.get_hedge_pause_end(&self.in_flight.lock());
+        pause_end.map_or(due_at, |pause_end| pause_end.max(due_at))
+    }
+
     fn is_receiving(&self) -> bool {
-        self.in_flight.is_receiving(&self.reader.connections)
+        self.in_flight.lock().is_receiving(&self.reader.connections)
     }
 
     /// Asks one more validator. The interval doubles until a page arrives.
@@ -255,7 +263,7 @@ impl Follower {
     /// Does nothing if `validator` has a request in flight. If it `is_spare` and pages are large, the
     /// request is a *probe* for the header.
     fn start_request(&mut self, validator: ValidatorIndex, from: Cursor, is_spare: bool) {
-        if !self.in_flight.add_source(&self.reader.connections, validator) {
+        if !self.in_flight.lock().add_source(&self.reader.connections, validator) {
             return;
         }
         if validator == self.primary {

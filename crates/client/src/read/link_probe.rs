@@ -22,9 +22,16 @@ const PROBE_TIMEOUT_FACTOR: u32 = 4;
 /// In sampling periods. After the sources have outrun a probe, it keeps probes below a fifth of the link.
 const PROBE_PAUSE_FACTOR: u32 = 8;
 
-/// The validators that have a request in flight, each with the bytes that it had sent before.
+/// The validators that have a request in flight.
 #[derive(Clone, Default)]
-pub(super) struct PageSources(BTreeMap<ValidatorIndex, u64>);
+pub(super) struct PageSources(BTreeMap<ValidatorIndex, PageRequest>);
+
+#[derive(Clone, Copy)]
+struct PageRequest {
+    requested_at: Instant,
+    /// The bytes that the validator had sent before.
+    earlier_bytes: u64,
+}
 
 /// What the probes of one client share.
 #[derive(Default)]
@@ -38,12 +45,19 @@ impl PageSources {
     /// Returns false if `validator` already has a request in flight.
     pub fn add_source(&mut self, connections: &ConnectionPool, validator: ValidatorIndex) -> bool {
         let is_new = !self.0.contains_key(&validator);
-        self.0.entry(validator).or_insert_with(|| connections.count_received_bytes(validator));
+        self.0.entry(validator).or_insert_with(|| PageRequest {
+            requested_at: Instant::now(),
+            earlier_bytes: connections.count_received_bytes(validator),
+        });
         is_new
     }
 
     pub fn remove_source(&mut self, validator: ValidatorIndex) {
         self.0.remove(&validator);
+    }
+
+    pub fn has_source(&self, validator: ValidatorIndex) -> bool {
+        self.0.contains_key(&validator)
     }
 
     /// Returns whether a message of any source has partly arrived.
@@ -53,7 +67,7 @@ impl PageSources {
 
     /// Counts at most one largest message of each source, so that none looks busy for ever.
     fn count_received_bytes(&self, connections: &ConnectionPool) -> u64 {
-        let count_bytes = |(&source, &earlier_bytes): (_, &u64)| {
+        let count_bytes = |(&source, &PageRequest { earlier_bytes, .. }): (_, &PageRequest)| {
             let size_bytes = connections.count_received_bytes(source).saturating_sub(earlier_bytes);
             size_bytes.min(MAX_MESSAGE_BYTES as u64)
         };
@@ -62,6 +76,23 @@ impl PageSources {
 }
 
 impl Reader {
+    /// Returns the end of the period in which no request is added to `sources`, if that has not passed.
+    ///
+    /// One of any f + k + 1 sources is honest and timely. If all are silent, the link is probably
+    /// slow, and each further request would become a copy. So they get half of the read timeout.
+    pub(super) fn get_hedge_pause_end(&self, sources: &PageSources) -> Option<Instant> {
+        let mut request_times = Vec::from_iter(sources.0.values().map(|x| x.requested_at));
+        request_times.sort_unstable();
+        let requested_at = *request_times.get(self.count_possibly_silent_sources())?;
+        let pause_end = requested_at + self.get_deadline().duration_since(Instant::now()) / 2;
+        (pause_end > Instant::now()).then_some(pause_end)
+    }
+
+    fn count_possibly_silent_sources(&self) -> usize {
+        let bounds = self.endpoint.network.bounds;
+        bounds.byzantine_count + bounds.silenced_count
+    }
+
     /// Waits until no response of `sources` is arriving, or a probe shows that they leave most of the link unused.
     pub(super) async fn wait_for_spare_link(&self, sources: PageSources) {
         let (connections, period) = (&self.connections, self.retry_delay);

@@ -24,6 +24,7 @@ mod link_probe;
 mod lookup;
 mod observer;
 mod page;
+mod page_timeout;
 mod payloads;
 mod poll;
 mod prefetch;

@@ -4,7 +4,13 @@
 //! waits for a core. On the wall clock a busy machine delays a first byte beyond the hedge delay,
 //! and the client then correctly requests a copy.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use pelham_client::{
@@ -38,11 +44,15 @@ struct Link {
 
 impl Link {
     fn new(bytes_per_second: f64) -> Arc<Self> {
+        Self::with_start_delay(bytes_per_second, Duration::ZERO)
+    }
+
+    fn with_start_delay(bytes_per_second: f64, start_delay: Duration) -> Arc<Self> {
         Arc::new(Self {
             bytes_per_second,
             is_uplink: false,
             remaining_refusal_count: Mutex::new(0),
-            state: Mutex::new((Instant::now(), 0)),
+            state: Mutex::new((Instant::now() + start_delay, 0)),
         })
     }
 
@@ -134,10 +144,6 @@ async fn certify_backlog(fixture: &Fixture, bundle_count: usize) -> Vec<Certifie
 
 async fn check_payloads(client: &Client, entries: &[CertifiedEntry]) {
     let payloads = client.get_payloads(entries, ReadOptions::default()).await.unwrap();
-    compare_payloads(&payloads, entries);
-}
-
-fn compare_payloads(payloads: &[PayloadResult], entries: &[CertifiedEntry]) {
     assert_eq!(payloads.len(), entries.len());
     for (payload, entry) in payloads.iter().zip(entries) {
         let PayloadResult::Available(bytes) = payload else { panic!("{payload:?}") };
@@ -192,23 +198,14 @@ async fn small_read_overtakes_a_backlog_of_the_same_client() {
     assert!(link.get_byte_count() < backlog.len() * PAYLOAD_BYTES * 3 / 4);
 }
 
-/// Reads `payload_count` payloads, with retries like a stream's. Returns the number of times that
-/// each was downloaded.
+/// Reads `payload_count` payloads. Returns the number of times that each was downloaded.
 async fn read_over_slow_link(link: &Arc<Link>, payload_count: usize, payload_bytes: usize) -> f64 {
     let fixture = start_fixture().await;
     let bundle = fixture.chain.lock().generate_bundle(MEMBER, payload_count, payload_bytes);
     fixture.certify_block(vec![bundle]);
     let block = fixture.create_client(MEMBER).get_block(1, ReadOptions::default()).await.unwrap();
     let client = create_remote_client_with(&fixture, [link; 6], ClientOptions::default()).await;
-    for attempt in 1.. {
-        match client.get_payloads(&block.entries, ReadOptions::default()).await {
-            Ok(payloads) => {
-                compare_payloads(&payloads, &block.entries);
-                break;
-            }
-            Err(error) => assert!(attempt < 8, "{error}"),
-        }
-    }
+    check_payloads(&client, &block.entries).await;
     link.get_byte_count() as f64 / (payload_count * payload_bytes) as f64
 }
 
@@ -241,45 +238,125 @@ async fn count_first_page_entries(client: &Client, read: ReadOptions) -> Result<
     Ok(client.stream_transfers(options).next_page().await?.len())
 }
 
-/// Runs `read` over a link on which one copy of the page takes longer than the read timeout, and
-/// returns the downloaded bytes. Each attempt has a new client and link, so it keeps no progress.
+/// Runs `read` over `link`, and returns the downloaded bytes.
 async fn measure_page_download(
     fixture: &Fixture,
+    (link, read_timeout): (Arc<Link>, Duration),
     read: impl AsyncFn(&Client) -> Result<usize, ReadError>,
 ) -> usize {
-    for _ in 0..3 {
-        let link = Link::new(70_000.0);
-        let options = ClientOptions { read_timeout: SHORT_READ_TIMEOUT, ..Default::default() };
-        let client = create_remote_client_with(fixture, [&link; 6], options).await;
-        if let Ok(entry_count) = read(&client).await {
-            assert!(entry_count >= PAGE_ENTRY_COUNT);
-            return link.get_byte_count();
-        }
-    }
-    panic!("each attempt to read the page has failed");
+    let options = ClientOptions { read_timeout, ..Default::default() };
+    let client = create_remote_client_with(fixture, [&link; 6], options).await;
+    assert!(read(&client).await.unwrap() >= PAGE_ENTRY_COUNT);
+    link.get_byte_count()
 }
 
-/// Checks that `read` completes if it is pinned, and otherwise downloads one copy and a few probes.
-async fn check_page_copies(read: impl AsyncFn(&Client, ReadOptions) -> Result<usize, ReadError>) {
+/// Returns the bytes of an ordinary `read`, divided by those of a pinned one.
+async fn count_page_copies(
+    create_link: impl Fn() -> (Arc<Link>, Duration),
+    read: impl AsyncFn(&Client, ReadOptions) -> Result<usize, ReadError>,
+) -> f64 {
     let fixture = start_with_large_page().await;
     let pinned = ReadOptions { validator: Some(ValidatorIndex(0)), ..Default::default() };
+    let hedged = ReadOptions::default();
     let (pinned_bytes, hedged_bytes) = tokio::join!(
-        measure_page_download(&fixture, async |client| read(client, pinned).await),
-        measure_page_download(&fixture, async |client| read(client, ReadOptions::default()).await),
+        measure_page_download(&fixture, create_link(), async |client| read(client, pinned).await),
+        measure_page_download(&fixture, create_link(), async |client| read(client, hedged).await),
     );
-    let factor = hedged_bytes as f64 / pinned_bytes as f64;
-    assert!(factor < 1.8, "the page was downloaded {factor} times");
+    hedged_bytes as f64 / pinned_bytes as f64
+}
+
+async fn count_block_entries(client: &Client, read: ReadOptions) -> Result<usize, ReadError> {
+    Ok(client.get_block(1, read).await?.entries.len())
+}
+
+/// One copy of the page takes longer than the read timeout.
+fn create_slow_link() -> (Arc<Link>, Duration) {
+    (Link::new(70_000.0), SHORT_READ_TIMEOUT)
 }
 
 #[tokio::test(start_paused = true)]
 async fn stream_page_that_exceeds_the_read_timeout_arrives_with_few_copies() {
-    check_page_copies(count_first_page_entries).await;
+    let factor = count_page_copies(create_slow_link, count_first_page_entries).await;
+    assert!(factor < 1.8, "the page was downloaded {factor} times");
 }
 
 #[tokio::test(start_paused = true)]
 async fn block_page_that_exceeds_the_read_timeout_arrives_with_few_copies() {
-    check_page_copies(async |client, read| Ok(client.get_block(1, read).await?.entries.len()))
-        .await;
+    let factor = count_page_copies(create_slow_link, count_block_entries).await;
+    assert!(factor < 1.8, "the page was downloaded {factor} times");
+}
+
+/// Every validator is silent for long enough that unlimited hedges would reach all six.
+#[tokio::test(start_paused = true)]
+async fn a_link_that_starts_late_carries_at_most_f_plus_k_plus_one_copies_of_a_page() {
+    let create_link = || (Link::with_start_delay(300_000.0, Duration::from_secs(6)), TIMEOUT);
+    let factors = tokio::join!(
+        count_page_copies(create_link, count_first_page_entries),
+        count_page_copies(create_link, count_block_entries),
+    );
+    assert!(factors.0 < 3.5 && factors.1 < 3.5, "the pages were downloaded {factors:?} times");
+}
+
+/// More than f + k validators are silent, so the hedges must resume after their pause.
+#[tokio::test(start_paused = true)]
+async fn a_page_arrives_from_the_only_validator_that_is_not_silent() {
+    let fixture = start_with_large_page().await;
+    let (fast, silent) = (Link::new(1e9), Link::with_start_delay(1e9, Duration::from_secs(3600)));
+    let read_from = async |index: usize| {
+        let mut links = [&silent; 6];
+        links[index] = &fast;
+        let client = create_remote_client_with(&fixture, links, ClientOptions::default()).await;
+        let read = ReadOptions::default();
+        let results = tokio::join!(
+            count_first_page_entries(&client, read),
+            count_block_entries(&client, read)
+        );
+        assert!(matches!(results, (Ok(_), Ok(_))), "validator {index}: {results:?}");
+    };
+    tokio::join!(read_from(0), read_from(1), read_from(3), read_from(4), read_from(5));
+}
+
+/// Certificates are verified on a blocking thread. The only one is occupied from the response on,
+/// until the read timeout has passed.
+#[test]
+fn a_page_that_has_arrived_is_verified_although_the_read_timeout_passes() {
+    const READ_TIMEOUT: Duration = Duration::from_secs(1);
+    for is_stream in [true, false] {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_all().start_paused(true).max_blocking_threads(1).build();
+        runtime.unwrap().block_on(async {
+            let fixture = start_with_large_page().await;
+            let (sender, mut blocked_threads) = tokio::sync::mpsc::unbounded_channel();
+            let is_blocked = AtomicBool::new(false);
+            fixture.set_mutation(move |message| {
+                if message.get_page_end().is_some() && !is_blocked.swap(true, Ordering::Relaxed) {
+                    let (release, released) = std::sync::mpsc::channel::<()>();
+                    tokio::task::spawn_blocking(move || released.recv());
+                    sender.send(release).unwrap();
+                }
+            });
+            let options = ClientOptions { read_timeout: READ_TIMEOUT, ..Default::default() };
+            let client = fixture.create_client_with(AccountId(0), options);
+            let read = async {
+                let mut stream =
+                    client.stream_transfers(StreamOptions::default()).with_all_members();
+                match is_stream {
+                    true => stream.next_page().await.map(|page| page.len()),
+                    false => count_block_entries(&client, ReadOptions::default()).await,
+                }
+            };
+            let pass_timeout = async {
+                let release = blocked_threads.recv().await;
+                // A blocking task stops the automatic advance of the clock.
+                for _ in 0..2 * READ_TIMEOUT.as_millis() {
+                    tokio::time::advance(CLOCK_STEP).await;
+                }
+                drop(release);
+            };
+            let (result, ()) = tokio::join!(read, pass_timeout);
+            assert!(result.unwrap() >= PAGE_ENTRY_COUNT);
+        });
+    }
 }
 
 /// The own validator and each other one in turn trickle. Their copies would take over two minutes.
