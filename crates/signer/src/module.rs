@@ -79,6 +79,7 @@ impl Module {
             // After a failure the next session fails too, and causes another reset.
             _ = (self.context.clone().finalize(), initialize_library(&self.context));
             (state.reset_count, state.reset_at) = (state.reset_count + 1, Instant::now());
+            tracing::debug!("reset the PKCS#11 library, which closes all sessions");
         }
     }
 

@@ -16,9 +16,11 @@ use crate::{
     support::{TestCluster, wait_until},
 };
 
-/// With [`CHUNK_INTERVAL`], 64 KiB take at least 6.4 s on one connection.
+/// With [`CHUNK_INTERVAL`], 64 KiB take at least 12.8 s on one connection.
 const CHUNK_BYTES: usize = 512;
-const CHUNK_INTERVAL: Duration = Duration::from_millis(50);
+const CHUNK_INTERVAL: Duration = Duration::from_millis(100);
+/// A payload or a page takes longer than this, and a handshake about a fortieth of it.
+const TIMEOUT_OPTION: &str = "--timeout 8";
 
 /// Returns the address of a proxy to `address` that limits the responses of each connection.
 fn start_slow_proxy(address: String) -> String {
@@ -63,10 +65,8 @@ fn a_payload_that_takes_longer_than_the_read_timeout_arrives() {
     let transfer = "transfer --to 1 --amount 1 --currency EUR --id A --payload payload";
     cluster.run_as(0, transfer).expect_exit(0);
     install_slow_proxies(&cluster);
-    let connector = TestConnector::start(&cluster, 1, "--timeout 4");
-    let response = wait_until("the payload has arrived", || {
-        Some(connector.get_path("/v1/transfers/A/payload?debtor=0")).filter(|x| x.status != 503)
-    });
+    let connector = TestConnector::start(&cluster, 1, TIMEOUT_OPTION);
+    let response = connector.get_path("/v1/transfers/A/payload?debtor=0");
     assert!(response.expect_text(200) == payload);
 }
 
@@ -92,8 +92,11 @@ fn the_retries_of_a_cancelled_long_poll_continue_its_page() {
     let (cluster, height) = start_with_large_block();
     let connector = TestConnector::start(&cluster, 1, "");
     let path = format!("/v1/transfers?cursor={height}&references=false");
-    let run_attempt = || connector.build_curl_command(&path).args(["--max-time", "3"]).output();
-    assert!((0..8).any(|_| run_attempt().unwrap().status.success()), "no retry has the page");
+    // No attempt lasts long enough for the whole page.
+    wait_until("a retry has the page", || {
+        let output = connector.build_curl_command(&path).args(["--max-time", "3"]).output();
+        output.unwrap().status.success().then_some(())
+    });
 }
 
 #[test]
@@ -101,12 +104,15 @@ fn entries_that_take_longer_than_the_read_timeout_arrive() {
     let (cluster, height) = start_with_large_block();
     let paths =
         [format!("/v1/transfers?cursor={height}&references=false"), format!("/v1/blocks/{height}")];
-    let has_entries = |path: &str| {
-        let response = TestConnector::start(&cluster, 1, "--timeout 4").get_path(path);
-        response.status != 503 && response.expect_json(200)["transfers"].get(799).is_some()
-    };
-    // A handshake or a small read can time out on a busy machine.
-    assert_eq!(paths.map(|path| (0..3).any(|_| has_entries(&path))), [true; 2]);
+    thread::scope(|scope| {
+        for path in &paths {
+            let connector = TestConnector::start(&cluster, 1, TIMEOUT_OPTION);
+            scope.spawn(move || {
+                let page = connector.get_path(path).expect_json(200);
+                assert!(page["transfers"].get(799).is_some(), "{path}");
+            });
+        }
+    });
 }
 
 #[test]
@@ -116,10 +122,7 @@ fn a_statement_page_waits_for_payloads_that_take_longer_than_the_read_timeout() 
     let transfer = "transfer --to 1 --amount 1 --currency EUR --id INV-1 --payload payload";
     cluster.run_as(0, transfer).expect_exit(0);
     install_slow_proxies(&cluster);
-    // A connector keeps the progress of a cancelled download, so each attempt starts a new one.
-    let response = wait_until("the page has arrived", || {
-        let connector = TestConnector::start(&cluster, 1, "--timeout 4");
-        Some(connector.get_path("/v1/statement?format=csv")).filter(|x| x.status != 503)
-    });
+    let connector = TestConnector::start(&cluster, 1, TIMEOUT_OPTION);
+    let response = connector.get_path("/v1/statement?format=csv");
     assert!(response.expect_text(200).contains("INV-1"));
 }

@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::{MetadataExt, chown},
 };
 
+use pelham_cluster::ChildProcess;
 use pelham_config::ValidatorConfig;
 use pelham_types::ValidatorIndex;
 use serde_json::Value;
@@ -125,16 +126,14 @@ fn successor_that_exits_at_the_handover_needs_only_a_restart_and_can_move() {
     let mesh_socket = UdpSocket::bind(mesh_address).unwrap();
     test.spawn_validator(2, &[]);
     // The receipt may be unavailable until the successor votes.
-    test.run_as(
-        OPERATOR,
-        &format!(
-            "committee change --replace {card} --step-timeout 3 --timeout 10 --allow-missing-shares"
-        ),
-    );
+    let arguments =
+        format!("committee change --replace {card} --timeout 90 --allow-missing-shares");
+    let change = ChildProcess::spawn(test.build_client_command(OPERATOR, &arguments));
     assert_eq!(test.take_validator(2).wait_for_exit(TIMEOUT).unwrap().code(), Some(1));
     drop(mesh_socket);
     wait_until("the mesh port is free", || UdpSocket::bind(mesh_address).ok());
     test.start_validators([2]);
+    assert_eq!(change.unwrap().wait_for_exit(TIMEOUT).unwrap().code(), Some(0));
     assert_eq!(test.pay_one_euro(0, 1), "settled");
 
     move_validator(&mut test, 2);

@@ -123,9 +123,13 @@ fn one_validator_serves_its_reads_and_receipts_and_other_reads_are_unknown() {
     let balance = test.run_json("cluster/members/0", &format!("{read} --height {height}"), 0);
     assert_eq!(balance["balances"]["CHF"], "4999.00");
     test.run_as(0, "balance --timeout 1").expect_exit(3);
-    test.run_as(0, "statement --validator 0 --timeout 4").expect_error(3, "payloads");
-    let connector = TestConnector::start(&test, 0, "--timeout 4");
-    let receipt = connector.get_path("/v1/transfers/A/receipt").expect_json(200);
+    // In both, the read of the payload times out, and each earlier read must not.
+    let connector = TestConnector::start(&test, 0, "--timeout 15");
+    let receipt = thread::scope(|scope| {
+        let statement = "statement --validator 0 --timeout 15";
+        scope.spawn(|| test.run_as(0, statement).expect_error(3, "payloads"));
+        connector.get_path("/v1/transfers/A/receipt").expect_json(200)
+    });
     assert!(receipt["payload_opening"].is_null(), "{receipt}");
 }
 

@@ -155,16 +155,19 @@ fn payments_wait_for_a_token_that_fails_and_then_hangs() {
     // Any call into the token on the runtime's only thread would stop the health checks.
     test.environment.push(("TOKIO_WORKER_THREADS".into(), "1".into()));
     let mut command = test.build_client_command(0, "connector --timeout 80");
-    command.stderr(File::create(test.get_path("log")).unwrap());
+    command.env("PELHAM_LOG", "info,pelham_signer=debug,pelham_connector::request=off");
+    command.stderr(File::create(test.get_path("connector.log")).unwrap());
     let connector = TestConnector::spawn(command);
     let pay = |id: &str| {
         let transfer = json!({"id": id, "creditor": 1, "amount": "1", "currency": "EUR"});
         connector.post_body("/v1/transfers", transfer).expect_json(200)
     };
-    let wait_for_log = |text| {
+    let wait_for_log = |text, payment: &thread::ScopedJoinHandle<_>| {
         wait_until(text, || {
             connector.get_path("/healthz").expect_text(200);
-            fs::read_to_string(test.get_path("log")).unwrap().contains(text).then_some(())
+            assert!(!payment.is_finished(), "the payment has ended before the log has {text:?}");
+            let log = fs::read_to_string(test.get_path("connector.log")).unwrap();
+            log.contains(text).then_some(())
         });
     };
     pay("A");
@@ -175,7 +178,9 @@ fn payments_wait_for_a_token_that_fails_and_then_hangs() {
     fs::create_dir(&token_directory).unwrap();
     thread::scope(|scope| {
         let payment = scope.spawn(|| pay("B"));
-        wait_for_log("no token matches");
+        wait_for_log("no token matches", &payment);
+        // A session that has outlived the token's absence would sign without a login.
+        wait_for_log("reset the PKCS#11 library", &payment);
         connector.get_path("/readyz").expect_text(503);
 
         // A login now blocks while it reads its PIN.
@@ -185,7 +190,7 @@ fn payments_wait_for_a_token_that_fails_and_then_hangs() {
         );
         let mut pipe = File::options().read(true).write(true).open(&pin_file).unwrap();
         fs::rename(&hidden_directory, &token_directory).unwrap();
-        wait_for_log("no signature within");
+        wait_for_log("no signature within", &payment);
         assert!(!payment.is_finished());
 
         write_pin(&test, PIN);

@@ -5,17 +5,21 @@ use pelham_iso20022::format_time;
 use super::*;
 use crate::list_texts;
 
+const HOUR_MS: u64 = 3_600_000;
+
 #[test]
 fn a_closed_day_has_certified_totals_and_a_numbered_statement_in_pages() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
-    // A slow machine may apply the change only after the first choice of its time.
-    let mut delays_ms = (1..).map(|attempt| 8000 * attempt);
-    wait_until("the cut-over is set", || {
-        let end_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + delays_ms.next().unwrap();
-        let arguments = format!("cutover set --end {}", format_time(end_ms));
-        (cluster.run_as(OPERATOR, &arguments).exit_code == Some(0)).then_some(())
-    });
+    let get_time_ms = || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    // It is about noon in this time zone, so both ends below have the same date.
+    let offset_hours = 12 - (get_time_ms() / HOUR_MS % 24) as i64;
+    let set_cutover = |delay_ms: u64| {
+        let local_ms = (get_time_ms() + delay_ms).strict_add_signed(offset_hours * HOUR_MS as i64);
+        let end = format_time(local_ms).replace('Z', &format!("{offset_hours:+03}:00"));
+        cluster.run_as(OPERATOR, &format!("cutover set --end {end}"))
+    };
+    set_cutover(HOUR_MS).expect_exit(0);
     let transfers = ["A", "B", "C"].map(|id| build_transfer(id, 1, "10"));
     let results =
         connector.post_body("/v1/batches", json!({ "transfers": transfers })).expect_json(200);
@@ -24,6 +28,11 @@ fn a_closed_day_has_certified_totals_and_a_numbered_statement_in_pages() {
     let report = get_statement("date=today&format=camt052").expect_text(200);
     assert!(validate_schema(&report).contains("<Cd>ITBD</Cd>"), "{report}");
 
+    // The ledger refuses an end that has passed before the change is executed.
+    let mut delays_ms = (0..).map(|exponent| 2000 << exponent);
+    wait_until("the day has an end in the next seconds", || {
+        (set_cutover(delays_ms.next().unwrap()).exit_code == Some(0)).then_some(())
+    });
     let totals = wait_until("the day is closed", || {
         let response = get_statement(&format!("date={date}&entries=false"));
         (response.status == 200).then(|| response.expect_json(200))
