@@ -14,9 +14,9 @@ use tokio::{
 };
 
 use crate::{
-    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, KeyLoader, Lookup, PayloadResult,
-    PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics, StreamOptions, SubmitError,
-    Transfer, TransferContent, TransferResult, TransferStream, action,
+    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, KeyLoader, LinkedTransfers, Lookup,
+    PayloadResult, PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics,
+    StreamOptions, SubmitError, Transfer, TransferContent, TransferResult, TransferStream, action,
     completion::CompletionTracker,
     endpoint::Endpoint,
     read::Reader,
@@ -263,6 +263,14 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         self.submitter.submit(transfer, Responder::Future(sender)).await?;
         Ok(PendingTransfer(receiver))
+    }
+
+    /// Like [`Self::submit`] for all legs of `link`, or none. Returns the result of each leg.
+    pub async fn submit_link(
+        &self,
+        link: LinkedTransfers,
+    ) -> Result<Vec<PendingTransfer>, SubmitError> {
+        self.submitter.submit_link(link.into_legs(self.get_member())?).await
     }
 
     /// Returns the result that `transfer` would get from `entry`, without submitting anything. It is

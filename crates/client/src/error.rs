@@ -24,6 +24,12 @@ pub enum SubmitError {
          id or follow neither a payment nor a close"
     )]
     InvalidGroup,
+    #[error("a link needs 2 to 16 immediate transfers of the client's member, with distinct ids")]
+    InvalidLink,
+    #[error("the transfer is one leg of a link; pass all legs to Client::submit_link")]
+    SeparateLeg,
+    #[error("the link needs {0} bytes, which exceeds max_pending_bytes")]
+    LinkTooLarge(usize),
     #[error(
         "a release before 0.4.0 created this network, so the transfer could repeat an earlier \
          ISO 20022 message; run `pelham migrate` once, and submit it again"

@@ -4,7 +4,9 @@
 
 use std::sync::Arc;
 
-use pelham_client::{CertifiedEntry, Cursor, Transfer, TransferContent, TransferResult};
+use pelham_client::{
+    CertifiedEntry, Cursor, LinkedTransfers, Transfer, TransferContent, TransferResult,
+};
 use pelham_iso20022::IdElement;
 use pelham_types::{AccountId, Configuration, Header, Height, TransferId};
 
@@ -41,6 +43,13 @@ pub trait Ledger: Sync {
     /// Like [`Client::transfer`](pelham_client::Client::transfer), with a new nonce. An open payment
     /// gets its final outcome if it has one, or if [`Self::get_terms`] waits for that.
     fn submit_transfer(&self, transfer: Transfer) -> impl Future<Output = TransferResult> + Send;
+
+    /// Like [`Client::submit_link`](pelham_client::Client::submit_link), with new nonces. Returns each
+    /// leg's result.
+    fn submit_link(
+        &self,
+        link: LinkedTransfers,
+    ) -> impl Future<Output = Vec<TransferResult>> + Send;
 
     /// Like [`Client::compare_entry`](pelham_client::Client::compare_entry).
     fn compare_entry(

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | [`message`] | carries out an ISO 20022 message and builds its pacs.002 |
 //! | [`payment_file`] | checks and settles a CSV file |
-//! | `terms`, [`open_payments`], `reservations` | two phases, the queue and links |
+//! | `terms`, [`open_payments`], `reservations`, `link_document` | two phases, the queue and links |
 //! | `answers`, `funding`, `operation` | the whole result of an answer, a funding or an approval |
 //! | `content` | compares a payload with its entry, before a bank gets it |
 //! | `resolution` | the final outcome of an id, without paying |
@@ -27,6 +27,7 @@ mod funding;
 mod heights;
 mod ledger;
 mod legacy;
+mod link_document;
 mod links;
 pub mod message;
 pub mod open_payments;
@@ -51,6 +52,7 @@ pub use duplicates::find_duplicates;
 pub use funding::{finish_approved_action, get_reported_id, submit_funding};
 pub use heights::HeightTracker;
 pub use ledger::{Ledger, Unavailable};
+pub use link_document::{LinkDocument, TransferList};
 pub use links::{UNSEARCHABLE_REFERENCES, get_linked_id, lookup_reference};
 pub use operation::{OperationResult, PROPOSAL_LIFETIME_MS};
 pub use resolution::{ResolveError, resolve_id};

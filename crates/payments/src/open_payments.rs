@@ -3,13 +3,11 @@
 //! Whatever becomes of an answer or a cancellation, its result is the payment's own outcome. So a
 //! repeated, late or concurrent one needs no case of its own.
 
-use pelham_client::{CertifiedEntry, Mode, Transfer, TransferResult};
-use pelham_types::{
-    AccountId, Kind, Link, LinkLeg, MAX_LINK_LEGS, Outcome, ReasonCode, Role, TransferId,
-};
+use pelham_client::{CertifiedEntry, Transfer, TransferResult};
+use pelham_types::{AccountId, Kind, Outcome, ReasonCode, Role, TransferId};
 
 pub(crate) use crate::operation::build_proposal;
-use crate::{Ledger, Unavailable, links::find_keyed_entry, terms::select_waiting_timeout};
+use crate::{Ledger, Unavailable, links::find_keyed_entry};
 
 /// Returns the completion of `entry` if that is an open payment's first entry and has one, and
 /// otherwise `entry`.
@@ -169,47 +167,4 @@ pub(crate) async fn wait_for_ending(
 
 fn has_ended_payment(entry: &CertifiedEntry) -> bool {
     entry.get_outcome() == Outcome::Recorded && entry.get_entry().get_role() == Role::Answer
-}
-
-/// The legs of one link, of all debtors.
-pub struct LinkTerms {
-    legs: Vec<LinkLeg>,
-    link: Link,
-    timeout_ms: Option<u32>,
-}
-
-impl LinkTerms {
-    /// Checks `legs`. `timeout_ms` limits the wait for other debtors.
-    pub fn new(legs: Vec<LinkLeg>, timeout_ms: Option<u32>) -> Result<Self, String> {
-        let link = Link::new(&legs).ok_or_else(|| {
-            let count = legs.len();
-            format!(
-                "a link needs 2 to {MAX_LINK_LEGS} legs with distinct ids, and this one has {count}"
-            )
-        })?;
-        Ok(Self { legs, link, timeout_ms })
-    }
-
-    /// Refuses a payload that could keep the legs from sharing a bundle.
-    pub fn check_payload_length(&self, length: usize) -> Result<(), String> {
-        let limit = Transfer::get_max_linked_payload_bytes(self.link);
-        let describe =
-            || format!("a leg's payload has {length} bytes; the limit in this link is {limit}");
-        (length <= limit).then_some(()).ok_or_else(describe)
-    }
-
-    /// Returns the plain `transfer`, which is one of the legs of `debtor`, as part of the link.
-    ///
-    /// # Panics
-    /// If it is no leg.
-    pub fn apply_to(&self, debtor: AccountId, transfer: Transfer) -> Transfer {
-        if self.legs.iter().all(|leg| leg.debtor == debtor) {
-            return transfer.with_kind(Kind::LinkedTransfer { link: self.link });
-        }
-        let timeout_ms = select_waiting_timeout(self.timeout_ms, &transfer);
-        let deadline_ms = transfer.expires_at_ms.unwrap_or(u64::MAX);
-        let kind = Link::build_reservation_kind(&self.legs, debtor, transfer.id, deadline_ms);
-        let transfer = transfer.with_mode(Mode::TwoPhase, timeout_ms);
-        transfer.with_kind(kind.expect("the transfer is a leg"))
-    }
 }

@@ -16,8 +16,8 @@ use futures_lite::future::or;
 use futures_util::{FutureExt, StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use pelham_client::{
-    CertifiedEntry, Client, Cursor, Lookup, Overload, PendingTransfer, ReadError, ReadOptions,
-    SubmitError, Transfer, TransferContent, TransferResult,
+    CertifiedEntry, Client, Cursor, LinkedTransfers, Lookup, Overload, PendingTransfer, ReadError,
+    ReadOptions, SubmitError, Transfer, TransferContent, TransferResult,
 };
 use pelham_iso20022::IdElement;
 use pelham_types::{AccountId, Configuration, Header, Height, Kind, TransferId};
@@ -29,7 +29,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    HeightTracker, Ledger, Terms, Unavailable,
+    HeightTracker, Ledger, Terms, TransferList, Unavailable,
     content_queue::ContentQueue,
     legacy,
     links::find_conflicting_payment,
@@ -309,8 +309,17 @@ impl Submission {
 
     /// Submits all of `transfers`, and returns their results in the same order.
     pub async fn settle_transfers(&self, transfers: Vec<Transfer>) -> Vec<TransferResult> {
-        let start_transfers = stream::iter(transfers).then(|item| self.start_transfer(item));
-        let pending: Vec<_> = start_transfers.collect().await;
+        self.settle_list(TransferList::Separate(transfers)).await
+    }
+
+    /// Like [`Self::settle_transfers`], for transfers that may be one link.
+    pub async fn settle_list(&self, list: TransferList) -> Vec<TransferResult> {
+        let pending: Vec<_> = match list {
+            TransferList::Separate(transfers) => {
+                stream::iter(transfers).then(|item| self.start_transfer(item)).collect().await
+            }
+            TransferList::Linked(link) => Box::pin(self.start_link(link)).await,
+        };
         let results = stream::iter(pending).map(|item| self.finish_transfer(item));
         let mut results: Vec<_> =
             results.buffered(MAX_CONCURRENT_CONFLICTS).boxed().collect().await;
@@ -358,6 +367,21 @@ impl Submission {
         let _stall = is_answer.then(|| WaitCounter::clone(&self.settler.stalled));
         let sending = pin!(client.submit(transfer));
         self.run_until_deadline(self.settler.queued.watch_sending(sending)).await?.ok()
+    }
+
+    /// Like [`Self::start_transfer`] for all legs of `link`, or none.
+    async fn start_link(&self, link: LinkedTransfers) -> Vec<Option<PendingTransfer>> {
+        let leg_count = link.get_legs().len();
+        let start = async {
+            (!self.has_ended()).then_some(())?;
+            legacy::wait_for_migration(self).await.ok()?;
+            let sending = self.get_client().submit_link(link.with_nonces());
+            let result =
+                self.run_until_deadline(self.settler.queued.watch_sending(sending)).await?;
+            result.ok()
+        };
+        let mut pending = start.await.into_iter().flatten();
+        (0..leg_count).map(|_| pending.next()).collect()
     }
 
     fn has_ended(&self) -> bool {
@@ -473,6 +497,11 @@ impl Ledger for Submission {
                 result => result,
             }
         })
+    }
+
+    async fn submit_link(&self, link: LinkedTransfers) -> Vec<TransferResult> {
+        let pending = self.start_link(link).await.into_iter();
+        join_all(Vec::from_iter(pending.map(|leg| self.wait_for_result(leg)))).await
     }
 
     async fn compare_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> TransferResult {

@@ -121,11 +121,11 @@ pub async fn submit_link(
     let transfers = parse_link(session.get_configuration(), session.member, &document)
         .map_err(|error| session.qualify_refusal(anyhow!(error.message)))
         .with_context(|| format!("nothing was sent because of {}", file.display()))?;
-    let ids = Vec::from_iter(transfers.iter().map(|transfer| transfer.id));
+    let ids = Vec::from_iter(transfers.get_transfers().iter().map(|transfer| transfer.id));
     let terms = Terms { wait: wait.to_option(), ..Terms::default() };
     let submission = session.create_settler()?.begin_submission().with_terms(terms);
     let spinner = start_spinner("waiting for the outcome of the link".into());
-    let results = submission.settle_transfers(transfers).await;
+    let results = submission.settle_list(transfers).await;
     drop(spinner);
     let mut exits = Vec::new();
     for (id, result) in ids.into_iter().zip(&results) {

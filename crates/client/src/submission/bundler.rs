@@ -19,10 +19,7 @@ use tokio::{
 };
 
 use super::{
-    Caller, SharedState, get_reserved_bytes,
-    key_refresh::wait_for_lease,
-    ledger_clock::SubmissionClock,
-    link_assembler::{LinkAssembler, get_bundled_link},
+    SharedState, item::Item, key_refresh::wait_for_lease, ledger_clock::SubmissionClock,
     pending_bundle::PendingBundle,
 };
 use crate::{Transfer, endpoint::Endpoint, read::Reader, routing::BundleId};
@@ -36,7 +33,7 @@ pub(super) async fn run_bundler(
     reader: Arc<Reader>,
     shared: Arc<SharedState>,
     submission_clock: Arc<SubmissionClock>,
-    mut transfers: mpsc::UnboundedReceiver<(Transfer, Caller)>,
+    mut transfers: mpsc::UnboundedReceiver<Item>,
     bundles: mpsc::Sender<PendingBundle>,
 ) {
     let max_transfers = endpoint.options.max_bundle_transfers.clamp(1, Bundle::MAX_INSTRUCTIONS);
@@ -45,11 +42,10 @@ pub(super) async fn run_bundler(
     let mut next_bundle_at = Instant::now();
     let clock = shared.ledger_clock.subscribe();
     let lifetime_ms = u64::try_from(endpoint.options.expiry.as_millis()).unwrap_or(u64::MAX);
-    let link_assembler = LinkAssembler::new(Arc::clone(&shared));
     while let Some(first) = transfers.recv().await {
         shared.start_signal.notify_one();
-        if timeout_at(first.1.deadline, shared.wait_until_ready()).await.is_err() {
-            shared.free_bytes.add_permits(get_reserved_bytes(first.0.payload.len()));
+        if timeout_at(first.get_deadline(), shared.wait_until_ready()).await.is_err() {
+            shared.free_bytes.add_permits(first.get_reserved_bytes());
             continue;
         }
         if Instant::now() < next_bundle_at && transfers.len() < max_transfers {
@@ -61,22 +57,23 @@ pub(super) async fn run_bundler(
         let mut items = Vec::from_iter(iter::once(first).chain(others));
         wait_for_lease(&reader, &shared, &mut items).await;
         let now_ms = clock.borrow().get_time_ms();
-        link_assembler.assemble_links(&mut items);
-        items.iter_mut().for_each(|item| item.0.start_timeout(now_ms));
+        for (transfer, _) in items.iter_mut().flat_map(|item| item.iter_mut()) {
+            transfer.start_timeout(now_ms);
+        }
         for items in split_into_bundles(items, max_transfers, now_ms) {
             let Ok(slot) = bundles.clone().reserve_owned().await else { return };
             let (endpoint, shared, id) = (Arc::clone(&endpoint), Arc::clone(&shared), next_id);
             next_id += 1;
-            let expires_at_ms = (items[0].0.expires_at_ms)
+            let expires_at_ms = (items[0].get_expiry_ms())
                 .unwrap_or_else(|| clock.borrow().get_time_ms().saturating_add(lifetime_ms));
-            let deadline = items.iter().map(|item| item.1.deadline).max().unwrap_or(next_bundle_at);
+            let deadline = items.iter().map(Item::get_deadline).max().unwrap_or(next_bundle_at);
             // Without a submission time, the callers get `Unknown`.
             let sign_bundle = move |submitted_at_ms: Option<u64>| {
                 let result = match submitted_at_ms {
                     Some(time_ms) => {
                         PendingBundle::sign(&endpoint, id, items, (time_ms, expires_at_ms))
                     }
-                    None => Err(items.iter().map(|x| get_reserved_bytes(x.0.payload.len())).sum()),
+                    None => Err(items.iter().map(Item::get_reserved_bytes).sum()),
                 };
                 match result {
                     Ok(bundle) => drop(slot.send(bundle)),
@@ -99,41 +96,39 @@ pub(super) async fn run_bundler(
     }
 }
 
-/// Splits `items` into the fewest valid bundles, each with the expiry time of its first transfer.
-/// Transfers with equal expiry times keep their order, and no group or link is split.
-fn split_into_bundles<T>(
-    mut items: Vec<(Transfer, T)>,
+/// Splits `items` into valid bundles, each with the expiry time of its first item. Items with equal
+/// expiry times keep their order. Two copies of a link never share a bundle: the ledger would read
+/// them as one malformed link, as soon as the items between them are answered.
+fn split_into_bundles<C>(
+    mut items: Vec<Item<C>>,
     max_transfers: usize,
     now_ms: u64,
-) -> Vec<Vec<(Transfer, T)>> {
-    let mut bundles: Vec<Vec<(Transfer, T)>> = Vec::new();
-    let (mut payload_bytes, mut instruction_count) = (0, 0);
-    items.sort_by_key(|item| item.0.expires_at_ms);
-    let mut items = items.into_iter();
-    while let Some(item) = items.next() {
-        let leg_count = get_bundled_link(&item.0).map_or(1, |link| link.leg_count.into());
-        let other_legs = Vec::from_iter(items.by_ref().take(leg_count - 1));
-        let legs = iter::once(&item).chain(&other_legs).map(|item| &item.0);
-        let (id_count, stored_bytes) = legs.fold((0, 0), |sums, leg| {
-            (sums.0 + leg.iter_ids().count(), sums.1 + leg.get_max_stored_bytes())
-        });
-        instruction_count += id_count;
-        payload_bytes += stored_bytes;
-        let earliest_expiry_ms = (item.0.expires_at_ms)
+) -> Vec<Vec<Item<C>>> {
+    let mut bundles: Vec<Vec<Item<C>>> = Vec::new();
+    let (mut transfer_count, mut payload_bytes, mut instruction_count) = (0, 0, 0);
+    items.sort_by_key(Item::get_expiry_ms);
+    for item in items {
+        let id_count = item.iter_transfers().flat_map(Transfer::iter_ids).count();
+        let stored_bytes: usize = item.iter_transfers().map(Transfer::get_max_stored_bytes).sum();
+        let earliest_expiry_ms = (item.get_expiry_ms())
             .map(|time_ms| time_ms - time_ms.saturating_sub(now_ms) / LIFETIME_LOSS_DIVISOR);
-        match bundles.last_mut() {
-            Some(bundle)
-                if bundle.len() < max_transfers
-                    && instruction_count <= Bundle::MAX_INSTRUCTIONS
-                    && payload_bytes <= Bundle::MAX_TOTAL_PAYLOAD_BYTES
-                    && bundle[0].0.expires_at_ms >= earliest_expiry_ms =>
-            {
-                bundle.extend(iter::once(item).chain(other_legs));
-            }
-            _ => {
-                (instruction_count, payload_bytes) = (id_count, stored_bytes);
-                bundles.push(iter::once(item).chain(other_legs).collect());
-            }
+        let link = item.get_link();
+        let bundle = bundles.last_mut().filter(|bundle| {
+            transfer_count < max_transfers
+                && instruction_count + id_count <= Bundle::MAX_INSTRUCTIONS
+                && payload_bytes + stored_bytes <= Bundle::MAX_TOTAL_PAYLOAD_BYTES
+                && bundle[0].get_expiry_ms() >= earliest_expiry_ms
+                && (link.is_none() || bundle.iter().all(|other| other.get_link() != link))
+        });
+        if bundle.is_none() {
+            (transfer_count, payload_bytes, instruction_count) = (0, 0, 0);
+        }
+        transfer_count += item.len();
+        payload_bytes += stored_bytes;
+        instruction_count += id_count;
+        match bundle {
+            Some(bundle) => bundle.push(item),
+            None => bundles.push(vec![item]),
         }
     }
     bundles
@@ -144,10 +139,33 @@ mod tests {
     use pelham_types::{AccountId, CurrencyCode, MAX_PAYLOAD_BYTES};
 
     use super::*;
+    use crate::LinkedTransfers;
+
+    fn build_items(transfers: Vec<Transfer>) -> Vec<Item<()>> {
+        transfers.into_iter().map(|transfer| Item::Transfer((transfer, ()))).collect()
+    }
+
+    fn count_bundled_transfers(items: Vec<Item<()>>) -> Vec<usize> {
+        let bundles = split_into_bundles(items, Bundle::MAX_INSTRUCTIONS, 1000);
+        bundles.iter().map(|bundle| bundle.iter().map(|item| item.len()).sum()).collect()
+    }
 
     fn get_bundle_lengths(transfers: Vec<Transfer>) -> Vec<usize> {
-        let items = transfers.into_iter().map(|transfer| (transfer, ())).collect();
-        split_into_bundles(items, Bundle::MAX_INSTRUCTIONS, 1000).iter().map(Vec::len).collect()
+        count_bundled_transfers(build_items(transfers))
+    }
+
+    #[test]
+    fn link_is_never_split_and_never_shares_a_bundle_with_its_copy() {
+        let build_transfer = || Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1);
+        let links = [(); 2].map(|()| {
+            LinkedTransfers::new(AccountId(0), [(); 10].map(|()| build_transfer()).into()).unwrap()
+        });
+        let build_link = |index: usize| {
+            Item::Legs(links[index].get_legs().iter().map(|leg| (leg.clone(), ())).collect())
+        };
+        let mut items = build_items(vec![build_transfer(); 250]);
+        items.extend([0, 1, 0, 1, 1].map(build_link));
+        assert_eq!(count_bundled_transfers(items), [250, 20, 20, 10]);
     }
 
     #[test]
@@ -160,12 +178,6 @@ mod tests {
         let keyed = small.clone().with_keys([1, 2].map(pelham_types::TransferId::from_u128));
         assert_eq!(get_bundle_lengths(vec![keyed; 100]), [85, 15]);
         assert_eq!(get_bundle_lengths(vec![large; 17]), [7, 7, 3]);
-        let link = pelham_types::Link { digest: pelham_types::Digest::ZERO, leg_count: 10 };
-        let leg = small.clone().with_kind(pelham_types::Kind::LinkedTransfer { link });
-        assert_eq!(
-            get_bundle_lengths([vec![small.clone(); 250], vec![leg; 20]].concat()),
-            [250, 20]
-        );
         assert_eq!(get_bundle_lengths(expiring.into()), [2, 2, 1, 2, 1]);
     }
 }

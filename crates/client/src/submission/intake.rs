@@ -34,14 +34,15 @@ pub(super) struct Intake {
     /// Those of the pending transfers that are in no bundle yet.
     unsigned_count: AtomicU64,
     waiting_count: AtomicU64,
-    /// The callers without a slot, oldest first. Whoever makes room serves them all, so that none
-    /// waits for another's task to run.
-    waiters: Mutex<VecDeque<oneshot::Sender<WindowSlot>>>,
+    /// The callers without a slot and their transfer counts, oldest first. Whoever makes room serves
+    /// them all, so that none waits for another's task to run.
+    waiters: Mutex<VecDeque<(oneshot::Sender<WindowSlot>, u64)>>,
 }
 
-/// One transfer's part of the window, until it is dropped.
+/// One item's part of the window, until it is dropped.
 pub(super) struct WindowSlot {
     intake: Arc<Intake>,
+    transfer_count: u64,
     is_signed: bool,
 }
 
@@ -70,13 +71,14 @@ impl Intake {
     }
 
     pub fn try_reserve_slot(self: &Arc<Self>) -> Option<WindowSlot> {
-        self.reserve_slot_below(|size| size)
+        self.reserve_slot_below(1, |size| size)
     }
 
-    /// Waits for a slot, after the earlier callers. Cancel-safe.
-    pub async fn reserve_slot(self: &Arc<Self>) -> WindowSlot {
+    /// Waits for a slot, after the earlier callers. Cancel-safe. The last slot may exceed the limits, so
+    /// that a link fits in any window.
+    pub async fn reserve_slot(self: &Arc<Self>, transfer_count: u64) -> WindowSlot {
         if self.waiting_count.load(SeqCst) == 0
-            && let Some(slot) = self.reserve_waiter_slot()
+            && let Some(slot) = self.reserve_waiter_slot(transfer_count)
         {
             return slot;
         }
@@ -85,29 +87,33 @@ impl Intake {
         {
             let mut waiters = self.waiters.lock();
             if waiters.len() > 2 * waiting_count {
-                waiters.retain(|waiter| !waiter.is_closed());
+                waiters.retain(|(waiter, _)| !waiter.is_closed());
             }
-            waiters.push_back(sender);
+            waiters.push_back((sender, transfer_count));
         }
         self.serve_waiters();
         slot.await
             .expect("the intake outlives this call, and keeps each sender until it has a slot")
     }
 
-    fn reserve_waiter_slot(self: &Arc<Self>) -> Option<WindowSlot> {
-        self.reserve_slot_below(|size| size - size / RESERVE_DIVISOR)
+    fn reserve_waiter_slot(self: &Arc<Self>, transfer_count: u64) -> Option<WindowSlot> {
+        self.reserve_slot_below(transfer_count, |size| size - size / RESERVE_DIVISOR)
     }
 
-    fn reserve_slot_below(self: &Arc<Self>, get_limit: fn(u64) -> u64) -> Option<WindowSlot> {
+    fn reserve_slot_below(
+        self: &Arc<Self>,
+        transfer_count: u64,
+        get_limit: fn(u64) -> u64,
+    ) -> Option<WindowSlot> {
         if self.unsigned_count.load(SeqCst) >= get_limit(self.queue_size.load(SeqCst)) {
             return None;
         }
         let max_count = get_limit(self.window_size.load(SeqCst));
-        let increment = |count| (count < max_count).then_some(count + 1);
+        let increment = |count| (count < max_count).then_some(count + transfer_count);
         let result = self.pending_count.fetch_update(SeqCst, SeqCst, increment);
         result.ok()?;
-        self.unsigned_count.fetch_add(1, SeqCst);
-        Some(WindowSlot { intake: Arc::clone(self), is_signed: false })
+        self.unsigned_count.fetch_add(transfer_count, SeqCst);
+        Some(WindowSlot { intake: Arc::clone(self), transfer_count, is_signed: false })
     }
 
     fn serve_waiters(self: &Arc<Self>) {
@@ -115,10 +121,10 @@ impl Intake {
             return;
         }
         let (mut waiters, mut grants) = (self.waiters.lock(), Vec::new());
-        while let Some(waiter) = waiters.front() {
-            let slot = if waiter.is_closed() { None } else { self.reserve_waiter_slot() };
-            let waiter = waiters.pop_front_if(|waiter| slot.is_some() || waiter.is_closed());
-            let Some(waiter) = waiter else { break };
+        while let Some((waiter, count)) = waiters.front() {
+            let slot = if waiter.is_closed() { None } else { self.reserve_waiter_slot(*count) };
+            let waiter = waiters.pop_front_if(|(waiter, _)| slot.is_some() || waiter.is_closed());
+            let Some((waiter, _)) = waiter else { break };
             grants.extend(slot.map(|slot| (waiter, slot)));
         }
         // The slot of a caller that has just been cancelled is dropped, which takes the lock again.
@@ -130,7 +136,7 @@ impl Intake {
 impl WindowSlot {
     pub fn record_signature(&mut self) {
         if !std::mem::replace(&mut self.is_signed, true) {
-            self.intake.unsigned_count.fetch_sub(1, SeqCst);
+            self.intake.unsigned_count.fetch_sub(self.transfer_count, SeqCst);
         }
     }
 }
@@ -138,7 +144,7 @@ impl WindowSlot {
 impl Drop for WindowSlot {
     fn drop(&mut self) {
         self.record_signature();
-        self.intake.pending_count.fetch_sub(1, SeqCst);
+        self.intake.pending_count.fetch_sub(self.transfer_count, SeqCst);
         self.intake.serve_waiters();
     }
 }
@@ -159,9 +165,10 @@ mod tests {
     async fn waiting_callers_keep_their_order_and_leave_room_for_the_others() {
         let intake = Arc::new(Intake::default());
         intake.set_limits(16, 100, 300);
-        let mut slots = Vec::from_iter(std::iter::from_fn(|| intake.reserve_slot().now_or_never()));
+        let mut slots =
+            Vec::from_iter(std::iter::from_fn(|| intake.reserve_slot(1).now_or_never()));
         assert_eq!(slots.len(), 14);
-        let [mut first, mut second] = [(); 2].map(|()| Box::pin(intake.reserve_slot()));
+        let [mut first, mut second] = [(); 2].map(|()| Box::pin(intake.reserve_slot(1)));
         assert!(first.as_mut().now_or_never().is_none() && intake.check_capacity().is_ok());
         assert!(second.as_mut().now_or_never().is_none());
         let retry_after = Duration::from_millis(300);
@@ -177,7 +184,7 @@ mod tests {
     #[tokio::test]
     async fn waiting_caller_needs_no_earlier_one_to_run_and_a_cancelled_one_returns_its_slot() {
         let intake = Arc::new(Intake::default());
-        let [mut first, mut second, mut third] = [(); 3].map(|()| Box::pin(intake.reserve_slot()));
+        let [mut first, mut second, mut third] = [(); 3].map(|()| Box::pin(intake.reserve_slot(1)));
         for caller in [&mut first, &mut second, &mut third] {
             assert!(caller.now_or_never().is_none());
         }
@@ -186,6 +193,16 @@ mod tests {
         assert!(slot.is_some() && third.as_mut().now_or_never().is_none());
         drop(first);
         assert!(third.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn link_counts_each_leg_and_fits_in_a_smaller_window() {
+        let intake = Arc::new(Intake::default());
+        intake.set_limits(4, 100, 300);
+        let link_slot = intake.reserve_slot(16).await;
+        assert!(intake.try_reserve_slot().is_none());
+        drop(link_slot);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| intake.try_reserve_slot())).len(), 4);
     }
 
     #[test]

@@ -14,10 +14,11 @@ use tokio::{
 };
 
 use super::{
-    Caller, SharedState, get_reserved_bytes,
+    SharedState,
+    item::Item,
     ledger_clock::{LedgerClock, agrees_with_local_clock},
 };
-use crate::{Transfer, read::Reader};
+use crate::read::Reader;
 
 const MIN_KEY_LEASE: Duration = Duration::from_secs(5);
 /// A poll's cost and duration grow with the committee, and so does the lease.
@@ -59,18 +60,14 @@ pub(super) async fn run_key_refresh(reader: Arc<Reader>, shared: Arc<SharedState
 
 /// Waits until the lease covers each of `items` that has content. Drops those whose deadlines pass
 /// meanwhile, so that their callers get `Unknown`.
-pub(super) async fn wait_for_lease(
-    reader: &Reader,
-    shared: &SharedState,
-    items: &mut Vec<(Transfer, Caller)>,
-) {
-    while items.iter().any(|(transfer, _)| transfer.has_content())
-        && let Some(deadline) = items.iter().map(|(_, caller)| caller.deadline).min()
+pub(super) async fn wait_for_lease(reader: &Reader, shared: &SharedState, items: &mut Vec<Item>) {
+    while items.iter().any(Item::has_content)
+        && let Some(deadline) = items.iter().map(Item::get_deadline).min()
         && timeout_at(deadline, renew_lease(reader)).await.is_err()
     {
         let now = Instant::now();
-        for (transfer, _) in items.extract_if(.., |(_, caller)| caller.deadline <= now) {
-            shared.free_bytes.add_permits(get_reserved_bytes(transfer.payload.len()));
+        for item in items.extract_if(.., |item| item.get_deadline() <= now) {
+            shared.free_bytes.add_permits(item.get_reserved_bytes());
         }
     }
 }

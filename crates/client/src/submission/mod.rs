@@ -6,15 +6,16 @@
 //! [`Router`](crate::routing::Router), carries out its actions through one `link` task for each
 //! gateway, and delivers the results that the links have verified. Beyond the router's window,
 //! the `intake` makes new transfers wait or refuses them, before any work is spent on them.
+//! Every step handles an `item`, so that none separates the legs of a link.
 
 mod bundler;
 mod comparison;
 mod driver;
 mod intake;
+mod item;
 mod key_refresh;
 mod ledger_clock;
 mod link;
-mod link_assembler;
 mod migration;
 mod pending_bundle;
 mod stale_keys;
@@ -41,6 +42,7 @@ pub(crate) use self::ledger_clock::agrees_with_local_clock;
 use self::{
     comparison::{Comparator, Comparison},
     intake::{Intake, WindowSlot},
+    item::{Item, get_sent_link},
     ledger_clock::{LedgerClock, SubmissionClock},
     migration::MigrationCheck,
     stale_keys::StaleKeyHandler,
@@ -80,7 +82,9 @@ struct Caller {
 pub(crate) struct Submitter {
     shared: Arc<SharedState>,
     /// Bounded by `SharedState::free_bytes`.
-    transfers: mpsc::UnboundedSender<(Transfer, Caller)>,
+    transfers: mpsc::UnboundedSender<Item>,
+    /// The initial `SharedState::free_bytes`.
+    max_bytes: usize,
     receipt_timeout: Duration,
     comparator: Arc<Comparator>,
     migration_check: Arc<MigrationCheck>,
@@ -199,6 +203,7 @@ impl Submitter {
         Self {
             shared,
             transfers,
+            max_bytes,
             receipt_timeout,
             comparator,
             migration_check,
@@ -212,25 +217,50 @@ impl Submitter {
         transfer: Transfer,
         responder: Responder,
     ) -> Result<(), SubmitError> {
+        check_transfer(&transfer)?;
+        self.submit_item(Item::Transfer((transfer, responder))).await
+    }
+
+    /// `legs` are those of one [`LinkedTransfers`](crate::LinkedTransfers).
+    pub async fn submit_link(
+        &self,
+        legs: Vec<Transfer>,
+    ) -> Result<Vec<PendingTransfer>, SubmitError> {
+        let add_responder = |leg| {
+            let (sender, receiver) = oneshot::channel();
+            ((leg, Responder::Future(sender)), PendingTransfer(receiver))
+        };
+        let (legs, results) = legs.into_iter().map(add_responder).unzip();
+        let item = Item::Legs(legs);
+        if item.get_reserved_bytes() > self.max_bytes {
+            return Err(SubmitError::LinkTooLarge(item.get_reserved_bytes()));
+        }
+        self.submit_item(item).await.map(|()| results)
+    }
+
+    async fn submit_item(&self, item: Item<Responder>) -> Result<(), SubmitError> {
         let deadline = Instant::now() + self.receipt_timeout;
-        let reserved_bytes = check_transfer(&transfer)?;
-        // If the marker cannot be read in time, `queue_transfer` gives `Unknown`.
-        if self.migration_check.is_required(&transfer) {
+        // If the marker cannot be read in time, `queue_item` gives `Unknown`.
+        if self.needs_migration(&item) {
             let check = self.migration_check.check_marker(self.get_result_height());
             timeout_at(deadline, Box::pin(check)).await.unwrap_or(Ok(()))?;
         }
+        let (transfer_count, reserved_bytes) =
+            (item.len() as u64, item.get_reserved_bytes() as u32);
         let reserve_room = async {
-            let slot = self.shared.intake.reserve_slot().await;
+            let slot = self.shared.intake.reserve_slot(transfer_count).await;
             Some((slot, self.shared.free_bytes.acquire_many(reserved_bytes).await.ok()?))
         };
         let room = timeout_at(deadline, reserve_room).await.ok().flatten();
-        self.queue_transfer(room, transfer, responder, deadline)
+        self.queue_item(room, item, deadline)
     }
 
     pub fn try_submit(&self, transfer: Transfer, responder: Responder) -> Result<(), SubmitError> {
-        let permit = self.shared.free_bytes.try_acquire_many(check_transfer(&transfer)?).ok();
+        check_transfer(&transfer)?;
+        let item = Item::Transfer((transfer, responder));
+        let permit = self.shared.free_bytes.try_acquire_many(item.get_reserved_bytes() as u32).ok();
         let room = self.shared.intake.try_reserve_slot().zip(permit);
-        self.queue_transfer(room, transfer, responder, Instant::now() + self.receipt_timeout)
+        self.queue_item(room, item, Instant::now() + self.receipt_timeout)
     }
 
     pub fn check_capacity(&self) -> Result<(), Overload> {
@@ -274,46 +304,52 @@ impl Submitter {
         self.shared.result_height.load(Ordering::Acquire)
     }
 
-    fn queue_transfer(
+    fn needs_migration<C>(&self, item: &Item<C>) -> bool {
+        item.iter_transfers().any(|transfer| self.migration_check.is_required(transfer))
+    }
+
+    fn queue_item(
         &self,
         room: Option<(WindowSlot, SemaphorePermit<'_>)>,
-        transfer: Transfer,
-        responder: Responder,
+        item: Item<Responder>,
         deadline: Instant,
     ) -> Result<(), SubmitError> {
         let (slot, permit) = room.ok_or(SubmitError::Overloaded)?;
-        let mut caller = Caller::new(responder, deadline);
-        caller.slot = Some(slot);
-        if self.migration_check.is_required(&transfer) {
-            self.queue_after_migration_check(transfer, caller);
-        } else if let Err(mut error) = self.transfers.send((transfer, caller)) {
-            // The error is the caller's only result.
-            error.0.1.responder = None;
+        let mut item = item.map_callers(|responder| Caller::new(responder, deadline));
+        item[0].1.slot = Some(slot);
+        if self.needs_migration(&item) {
+            self.queue_after_migration_check(item);
+        } else if let Err(mut error) = self.transfers.send(item) {
+            // The error is the callers' only result.
+            error.0.iter_mut().for_each(|(_, caller)| caller.responder = None);
             return Err(SubmitError::Stopped);
         }
-        // The driver returns the permits when the transfer's bundle is finished.
+        // The driver returns the permits when the item's bundle is finished.
         permit.forget();
         Ok(())
     }
 
-    /// Queues `transfer`, whose bytes are reserved, if the member has migrated. Otherwise the caller
-    /// gets `Unknown`.
-    fn queue_after_migration_check(&self, transfer: Transfer, caller: Caller) {
+    /// Queues `item`, whose bytes are reserved, if the member has migrated. Otherwise its callers
+    /// get `Unknown`.
+    fn queue_after_migration_check(&self, item: Item) {
         let (shared, transfers) = (Arc::clone(&self.shared), self.transfers.clone());
         let (check, height) = (Arc::clone(&self.migration_check), self.get_result_height());
         self.runtime.spawn(async move {
-            match timeout_at(caller.deadline, check.check_marker(height)).await {
-                Ok(Ok(())) => drop(transfers.send((transfer, caller))),
-                _ => shared.free_bytes.add_permits(get_reserved_bytes(transfer.payload.len())),
+            match timeout_at(item.get_deadline(), check.check_marker(height)).await {
+                Ok(Ok(())) => drop(transfers.send(item)),
+                _ => shared.free_bytes.add_permits(item.get_reserved_bytes()),
             }
         });
     }
 }
 
-/// Refuses a transfer that would invalidate its bundle, and returns the bytes to reserve for it.
-fn check_transfer(transfer: &Transfer) -> Result<u32, SubmitError> {
-    transfer.check_structure()?;
-    Ok(get_reserved_bytes(transfer.payload.len()) as u32)
+/// Refuses a transfer that would invalidate its bundle, or fail its link. A leg with `expires_at_ms` 0
+/// only closes its id.
+fn check_transfer(transfer: &Transfer) -> Result<(), SubmitError> {
+    if get_sent_link(transfer).is_some() && transfer.expires_at_ms != Some(0) {
+        return Err(SubmitError::SeparateLeg);
+    }
+    transfer.check_structure()
 }
 
 const fn get_reserved_bytes(payload_length: usize) -> usize {

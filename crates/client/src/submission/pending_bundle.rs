@@ -1,6 +1,6 @@
 //! A signed bundle, and the callers that wait for its transfers.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{iter, sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
 use pelham_crypto::{envelope::PayloadDigests, hash_bytes};
@@ -9,7 +9,7 @@ use pelham_types::{
 };
 use tokio::time::Instant;
 
-use super::{Caller, comparison::Comparison, get_reserved_bytes, intake::WindowSlot};
+use super::{Caller, comparison::Comparison, get_reserved_bytes, intake::WindowSlot, item::Item};
 use crate::{
     CertifiedEntry, FingerprintKeys, Step, Transfer, TransferResult,
     credentials::Credentials,
@@ -49,6 +49,8 @@ pub(super) struct PendingBundle {
 }
 
 struct SentTransfer {
+    /// Equal for the legs of one [`Item`], which are consecutive.
+    item_index: usize,
     transfer: Transfer,
     caller: Caller,
     /// The first of the group.
@@ -102,10 +104,17 @@ impl PendingBundle {
     pub fn sign(
         endpoint: &Endpoint,
         id: BundleId,
-        items: Vec<(Transfer, Caller)>,
+        items: Vec<Item>,
         (submitted_at_ms, expires_at_ms): (u64, u64),
     ) -> Result<Self, usize> {
-        let (transfers, callers): (Vec<_>, Vec<_>) = items.into_iter().unzip();
+        let (mut transfers, mut callers) =
+            (Vec::with_capacity(items.len()), Vec::with_capacity(items.len()));
+        for (item_index, item) in items.into_iter().enumerate() {
+            for (transfer, caller) in item.into_transfers() {
+                transfers.push(transfer);
+                callers.push((item_index, caller));
+            }
+        }
         let reserved_bytes = transfers.iter().map(|x| get_reserved_bytes(x.payload.len())).sum();
         // A successor is installed after the configuration that lists it.
         let (credentials, configuration) =
@@ -116,7 +125,9 @@ impl PendingBundle {
         let (mut instructions, mut envelope_lengths, mut transfer_indexes) =
             (Vec::new(), Vec::new(), Vec::new());
         let mut sent_transfers = Vec::with_capacity(transfers.len());
-        for (index, (transfer, caller)) in transfers.into_iter().zip(callers).enumerate() {
+        for (index, (transfer, (item_index, caller))) in
+            transfers.into_iter().zip(callers).enumerate()
+        {
             let (first_index, digests) = (instructions.len(), digests[index]);
             let stored_hash = content.instructions[index].payload_hash;
             let plaintext_hash = digests.map_or(stored_hash, |digests| digests.plaintext_hash);
@@ -125,7 +136,14 @@ impl PendingBundle {
             envelope_lengths.resize(instructions.len(), 0);
             transfer_indexes.extend(instructions[first_index..].iter().map(|x| (x.id, index)));
             let (instruction, used_key) = (instructions[first_index], None);
-            sent_transfers.push(SentTransfer { transfer, caller, instruction, digests, used_key });
+            sent_transfers.push(SentTransfer {
+                item_index,
+                transfer,
+                caller,
+                instruction,
+                digests,
+                used_key,
+            });
         }
         transfer_indexes.sort_unstable();
         let (network, recipients) = (&endpoint.network, configuration.get_recipients());
@@ -151,8 +169,8 @@ impl PendingBundle {
                 return Err(reserved_bytes);
             }
             if endpoint.is_replaced(&credentials) {
-                let items = sent_transfers.into_iter().map(|sent| (sent.transfer, sent.caller));
-                return Self::sign(endpoint, id, items.collect(), (submitted_at_ms, expires_at_ms));
+                let items = collect_items(sent_transfers.into_iter());
+                return Self::sign(endpoint, id, items, (submitted_at_ms, expires_at_ms));
             }
             thread::sleep(SIGNATURE_RETRY_DELAY);
         };
@@ -183,43 +201,42 @@ impl PendingBundle {
         })
     }
 
-    /// Takes the unanswered transfers that the ledger would skip: all of them if the signing key is
+    /// Takes the unanswered items that the ledger would skip: all of them if the signing key is
     /// replaced. Another reader's key counts only once the bundle is partly executed, because the
     /// bundle may precede the change.
-    pub fn take_stale_transfers(&mut self, endpoint: &Endpoint) -> Vec<(Transfer, Caller)> {
+    pub fn take_stale_transfers(&mut self, endpoint: &Endpoint) -> Vec<Item> {
         let (configuration, is_replaced) =
             (endpoint.get_configuration(), endpoint.is_replaced(&self.credentials));
         let Self { is_partly_executed, recipients, expires_at_ms, .. } = *self;
-        self.take_transfers(|sent| {
-            is_replaced
-                || is_partly_executed
-                    && configuration.has_stale_keys(recipients, expires_at_ms, &sent.instruction)
+        let is_stale = |sent: &SentTransfer| {
+            configuration.has_stale_keys(recipients, expires_at_ms, &sent.instruction)
+        };
+        self.take_items(|item| is_replaced || is_partly_executed && item.iter().any(is_stale))
+    }
+
+    /// Takes the unanswered items that have none of `ids` in their groups.
+    pub fn take_transfers_without(&mut self, is_listed: impl Fn(&TransferId) -> bool) -> Vec<Item> {
+        self.take_items(|item| {
+            let waiting = item.iter().filter(|sent| sent.caller.is_waiting());
+            !waiting.flat_map(|sent| sent.transfer.iter_ids()).any(|id| is_listed(&id))
         })
     }
 
-    /// Takes the unanswered transfers that have none of `ids` in their groups.
-    pub fn take_transfers_without(
-        &mut self,
-        is_listed: impl Fn(&TransferId) -> bool,
-    ) -> Vec<(Transfer, Caller)> {
-        self.take_transfers(|sent| !sent.transfer.iter_ids().any(|id| is_listed(&id)))
-    }
-
     /// Also takes their reserved bytes. Each keeps this bundle's deadline.
-    fn take_transfers(
-        &mut self,
-        is_selected: impl Fn(&SentTransfer) -> bool,
-    ) -> Vec<(Transfer, Caller)> {
-        let selected =
-            self.transfers.iter_mut().filter(|sent| sent.caller.is_waiting() && is_selected(sent));
-        let take_transfer = |sent: &mut SentTransfer| {
+    fn take_items(&mut self, is_selected: impl Fn(&[SentTransfer]) -> bool) -> Vec<Item> {
+        let items = self.transfers.chunk_by_mut(|left, right| left.item_index == right.item_index);
+        let mut take_transfer = |sent: &mut SentTransfer| {
             self.unanswered_count -= 1;
             self.reserved_bytes -= get_reserved_bytes(sent.transfer.payload.len());
             let transfer =
                 Transfer { expires_at_ms: Some(self.expires_at_ms), ..sent.transfer.clone() };
             (transfer, sent.caller.take_caller())
         };
-        selected.map(take_transfer).collect()
+        let take_item = |item: &mut [SentTransfer]| {
+            let waiting = item.iter_mut().filter(|sent| sent.caller.is_waiting());
+            Item::from_transfers(waiting.map(&mut take_transfer))
+        };
+        items.filter(|item| is_selected(item)).filter_map(take_item).collect()
     }
 
     /// Answers the returns that have lost their slots, and replaces each other transfer whose key is
@@ -262,7 +279,7 @@ impl PendingBundle {
     pub fn sign_unanswered(&mut self, endpoint: &Endpoint, earliest_ms: u64) {
         let submitted_at_ms = self.submitted_at_ms.max(earliest_ms);
         let unanswered = self.transfers.drain(..).filter(|sent| sent.caller.is_waiting());
-        let items = unanswered.map(|sent| (sent.transfer, sent.caller)).collect();
+        let items = collect_items(unanswered);
         let Self { id, reserved_bytes, is_partly_executed, created_at, expires_at_ms, .. } = *self;
         match Self::sign(endpoint, id, items, (submitted_at_ms, expires_at_ms)) {
             Ok(bundle) => *self = Self { reserved_bytes, is_partly_executed, created_at, ..bundle },
@@ -307,4 +324,14 @@ impl PendingBundle {
     pub fn is_answered(&self) -> bool {
         self.unanswered_count == 0
     }
+}
+
+/// Restores the items from which `transfers` were signed.
+fn collect_items(transfers: impl Iterator<Item = SentTransfer>) -> Vec<Item> {
+    let (mut transfers, mut items) = (transfers.peekable(), Vec::new());
+    while let Some(item_index) = transfers.peek().map(|sent| sent.item_index) {
+        let legs = iter::from_fn(|| transfers.next_if(|sent| sent.item_index == item_index));
+        items.extend(Item::from_transfers(legs.map(|sent| (sent.transfer, sent.caller))));
+    }
+    items
 }

@@ -2,7 +2,7 @@
 //!
 //! Each is queued again, and so encrypted to the new keys. One whose creditor has no key is
 //! refused, once a certified absence shows that no earlier copy has an outcome. While the supervisor
-//! has no key, all of them wait.
+//! has no key, all of them wait. The ledger skips all legs of a link with one, so they share its result.
 
 use std::sync::Arc;
 
@@ -14,13 +14,10 @@ use tokio::{
 };
 
 use super::{
-    Caller,
     comparison::{Comparator, Comparison},
-    get_reserved_bytes,
+    item::Item,
 };
 use crate::{Lookup, ReadOptions, Transfer, TransferResult, endpoint::Endpoint, read::Reader};
-
-type Unsent = (Transfer, Caller);
 
 #[derive(Clone)]
 pub(super) struct StaleKeyHandler {
@@ -28,45 +25,44 @@ pub(super) struct StaleKeyHandler {
     pub reader: Arc<Reader>,
     pub comparator: Arc<Comparator>,
     /// The bundler's queue.
-    pub transfers: WeakUnboundedSender<(Transfer, Caller)>,
+    pub transfers: WeakUnboundedSender<Item>,
 }
 
 impl StaleKeyHandler {
     /// Queues or answers each of `transfers`. Returns the reserved bytes of those that it did not queue.
-    pub async fn handle_transfers(self, mut transfers: Vec<Unsent>) -> usize {
+    pub async fn handle_transfers(self, mut transfers: Vec<Item>) -> usize {
         let expired_bytes = self.wait_for_supervisor_key(&mut transfers).await;
         expired_bytes + self.queue_or_refuse(transfers).await
     }
 
     /// Drops the `transfers` whose deadlines pass meanwhile, and returns their reserved bytes.
-    async fn wait_for_supervisor_key(&self, transfers: &mut Vec<Unsent>) -> usize {
+    async fn wait_for_supervisor_key(&self, transfers: &mut Vec<Item>) -> usize {
         let mut expired_bytes = 0;
-        while transfers.iter().any(|(transfer, _)| transfer.has_content())
-            && let Some(deadline) = transfers.iter().map(|(_, caller)| caller.deadline).min()
+        while transfers.iter().any(Item::has_content)
+            && let Some(deadline) = transfers.iter().map(Item::get_deadline).min()
         {
             let wait = self.endpoint.wait_for_configuration(|x| !x.lacks_supervisor_key());
             if timeout_at(deadline, wait).await.is_ok() {
                 break;
             }
             let now = Instant::now();
-            for (transfer, _) in transfers.extract_if(.., |(_, caller)| caller.deadline <= now) {
-                expired_bytes += get_reserved_bytes(transfer.payload.len());
+            for item in transfers.extract_if(.., |item| item.get_deadline() <= now) {
+                expired_bytes += item.get_reserved_bytes();
             }
         }
         expired_bytes
     }
 
-    async fn queue_or_refuse(self, mut transfers: Vec<Unsent>) -> usize {
+    async fn queue_or_refuse(self, mut transfers: Vec<Item>) -> usize {
         self.queue_encryptable(&mut transfers);
-        let Some(deadline) = transfers.iter().map(|(_, caller)| caller.deadline).min() else {
+        let Some(deadline) = transfers.iter().map(Item::get_deadline).min() else {
             return 0;
         };
         // The creditor may have a key that no gateway has announced yet.
         let read = self.reader.fetch_configuration(ReadOptions::default());
         let certified = timeout_at(deadline, read).await;
         let height = self.queue_encryptable(&mut transfers);
-        let reserved_bytes =
-            transfers.iter().map(|(transfer, _)| get_reserved_bytes(transfer.payload.len())).sum();
+        let reserved_bytes = transfers.iter().map(Item::get_reserved_bytes).sum();
         if let Ok(Ok(_)) = certified
             && self.transfers.strong_count() > 0
         {
@@ -80,13 +76,13 @@ impl StaleKeyHandler {
 
     /// Moves those of `transfers` whose creditors have keys to the bundler. Returns the height of
     /// the configuration in which the other creditors have none.
-    fn queue_encryptable(&self, transfers: &mut Vec<Unsent>) -> Height {
+    fn queue_encryptable(&self, transfers: &mut Vec<Item>) -> Height {
         let configuration = self.endpoint.get_configuration();
         if let Some(queue) = self.transfers.upgrade() {
-            let has_key = |(transfer, _): &mut Unsent| {
+            let has_key = |transfer: &Transfer| {
                 !transfer.has_content() || !configuration.lacks_encryption_key(transfer.creditor)
             };
-            for sent in transfers.extract_if(.., has_key) {
+            for sent in transfers.extract_if(.., |item| item.iter_transfers().all(has_key)) {
                 // A dropped caller gets `Unknown`.
                 drop(queue.send(sent));
             }
@@ -94,18 +90,27 @@ impl StaleKeyHandler {
         configuration.height
     }
 
-    /// Answers the caller with the entry of its id, or with a refusal if there is none up to `height`.
-    async fn refuse_if_absent(
-        &self,
-        (transfer, mut caller): Unsent,
-        height: Height,
-    ) -> Option<Comparison> {
-        match self.reader.lookup_own_transfer(transfer.id, height).await.ok()? {
-            Lookup::Found(entry) => Some(Comparison { transfer, entry, caller }),
-            Lookup::Absent { .. } => {
-                caller.send_result(TransferResult::NoCreditorKey);
-                None
+    /// Returns a comparison for each transfer of `item` whose id has an entry, and refuses those that
+    /// have none up to `height`. After a failed read, the remaining callers get `Unknown`.
+    async fn refuse_if_absent(&self, item: Item, mut height: Height) -> Vec<Comparison> {
+        let (mut remaining, mut comparisons) = (Vec::from_iter(item.into_transfers()), Vec::new());
+        let mut absent_count = 0;
+        while let Some((transfer, _)) = remaining.get(absent_count) {
+            match self.reader.lookup_own_transfer(transfer.id, height).await {
+                Ok(Lookup::Absent { .. }) => absent_count += 1,
+                Ok(Lookup::Found(entry)) => {
+                    // Another copy of the link may have executed since the earlier legs were absent.
+                    height = height.max(entry.get_header().height);
+                    let (transfer, caller) = remaining.remove(absent_count);
+                    comparisons.push(Comparison { transfer, entry, caller });
+                    absent_count = 0;
+                }
+                Err(_) => return comparisons,
             }
         }
+        for (_, mut caller) in remaining {
+            caller.send_result(TransferResult::NoCreditorKey);
+        }
+        comparisons
     }
 }

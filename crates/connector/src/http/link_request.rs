@@ -1,8 +1,8 @@
 //! The JSON document of a link, which each of its debtors submits.
 
 use pelham_client::Transfer;
-use pelham_payments::{check_timeout, open_payments::LinkTerms};
-use pelham_types::{AccountId, Configuration, LinkLeg, MAX_LINK_LEGS};
+use pelham_payments::{LinkDocument, TransferList};
+use pelham_types::{AccountId, Configuration, MAX_LINK_LEGS};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -26,7 +26,7 @@ pub(super) struct LinkRequest {
 pub(super) struct LegRequest {
     /// A UUID or any other reference that is unique for its debtor.
     id: String,
-    /// A BIC, a clearing id or a member index. The default is the connector's member.
+    /// A BIC, a clearing id or a member index. If no leg has one, the connector's member pays all.
     #[schema(value_type = Option<String>)]
     debtor: Option<MemberName>,
     #[schema(value_type = String)]
@@ -46,39 +46,34 @@ pub fn parse_link(
     configuration: &Configuration,
     member: AccountId,
     body: &[u8],
-) -> Result<Vec<Transfer>, RequestError> {
-    let request: LinkRequest = parse_json(body)?;
-    check_timeout(request.timeout_ms)?;
-    let (legs, transfers): (Vec<_>, Vec<_>) =
-        parse_legs(configuration, member, &request.legs)?.into_iter().unzip();
-    let link = LinkTerms::new(legs.clone(), request.timeout_ms)?;
-    let own_transfers = transfers.into_iter().zip(legs).filter(|(_, leg)| leg.debtor == member);
-    let apply_link = |(transfer, _): (Transfer, _)| {
-        link.check_payload_length(transfer.payload.len()).map(|()| link.apply_to(member, transfer))
-    };
-    let own_transfers = own_transfers.map(apply_link).collect::<Result<Vec<_>, _>>()?;
-    if own_transfers.is_empty() {
-        return Err(format!("member {member} is the debtor of no leg").into());
-    }
-    Ok(own_transfers)
+) -> Result<TransferList, RequestError> {
+    Ok(parse_link_document(configuration, member, body)?.build_transfers(member)?)
 }
 
-/// Returns the terms of all legs in `body`, which is as for [`parse_link`].
-pub fn parse_link_legs(
+/// Returns the link in `body`, which is as for [`parse_link`].
+pub fn parse_link_document(
     configuration: &Configuration,
     member: AccountId,
     body: &[u8],
-) -> Result<Vec<LinkLeg>, RequestError> {
-    let legs = parse_legs(configuration, member, &parse_json::<LinkRequest>(body)?.legs)?;
-    Ok(legs.into_iter().map(|(leg, _)| leg).collect())
+) -> Result<LinkDocument, RequestError> {
+    let request: LinkRequest = parse_json(body)?;
+    build_link_document(configuration, member, &request.legs, request.timeout_ms)
 }
 
-/// Returns each leg's terms, and its plain transfer.
-pub(super) fn parse_legs(
+pub(super) fn build_link_document(
     configuration: &Configuration,
     member: AccountId,
     legs: &[LegRequest],
-) -> Result<Vec<(LinkLeg, Transfer)>, RequestError> {
+    timeout_ms: Option<u32>,
+) -> Result<LinkDocument, RequestError> {
+    // Each debtor that submits the document would take such a leg for its own.
+    if legs.iter().any(|leg| leg.debtor.is_some())
+        && let Some(index) = legs.iter().position(|leg| leg.debtor.is_none())
+    {
+        return Err(
+            format!("legs[{index}]: debtor is missing; state it in every leg, or in none").into()
+        );
+    }
     if legs.len() > MAX_LINK_LEGS {
         return Err(
             format!("the link has {} legs; the limit is {MAX_LINK_LEGS}", legs.len()).into()
@@ -91,7 +86,8 @@ pub(super) fn parse_legs(
             unresolved_ids: error.unresolved_ids.map(|_| Vec::new()),
         })
     };
-    legs.iter().enumerate().map(parse_leg).collect()
+    let legs = legs.iter().enumerate().map(parse_leg).collect::<Result<_, _>>()?;
+    Ok(LinkDocument::new(legs, timeout_ms)?)
 }
 
 impl LegRequest {
@@ -99,7 +95,7 @@ impl LegRequest {
         &self,
         configuration: &Configuration,
         member: AccountId,
-    ) -> Result<(LinkLeg, Transfer), RequestError> {
+    ) -> Result<(AccountId, Transfer), RequestError> {
         let debtor = self.debtor.as_ref().map(|name| name.find_member(configuration, "debtor"));
         let debtor = debtor
             .transpose()
@@ -117,8 +113,6 @@ impl LegRequest {
             priority: None,
             timeout_ms: None,
         };
-        let transfer = request.to_transfer(configuration, debtor)?;
-        let Transfer { id, creditor, currency, amount, .. } = transfer;
-        Ok((LinkLeg { debtor, id, creditor, currency, amount }, transfer))
+        Ok((debtor, request.to_transfer(configuration, debtor)?))
     }
 }

@@ -16,9 +16,9 @@ use pelham_iso20022::{
 };
 use pelham_payments::{
     Priority, SettlementMode, Terms,
-    message::{PreparedMessage, render_report},
+    message::{MessageLink, PreparedMessage, render_report},
 };
-use pelham_types::{Configuration, LinkLeg, ProposedAction, TransferId};
+use pelham_types::{Configuration, ProposedAction, TransferId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -28,7 +28,7 @@ use super::{
     error::ApiError,
     extract::{Query, parse_json},
     funding::add_approval,
-    link_request::{LegRequest, parse_legs},
+    link_request::{LegRequest, build_link_document},
     openapi::Binary,
     request_log::RequestRecord,
     uncancelable::run_uncancelable,
@@ -76,6 +76,7 @@ struct MessageRequest {
     /// The message's text, with its envelope if it has one.
     xml: String,
     /// Links the transactions with other debtors' payments: all legs, as for `POST /v1/links`.
+    /// An empty list links nothing.
     legs: Option<Vec<LegRequest>>,
 }
 
@@ -227,7 +228,8 @@ pub(super) async fn resolve_json_message(
 }
 
 fn extract_xml(body: Bytes) -> Result<MessageBody, String> {
-    parse_json::<MessageRequest>(&body).map(|request| (request.xml.into(), request.legs))
+    let MessageRequest { xml, legs } = parse_json(&body)?;
+    Ok((xml.into(), legs.filter(|legs| !legs.is_empty())))
 }
 
 fn render_document(report: &StatusReport) -> Vec<u8> {
@@ -250,18 +252,19 @@ async fn settle_message(
     let (body, permit) = service.admission.read_message(request).await?;
     let (body, legs) = run_cpu_job(body.len(), || extract_message(body))
         .map_err(ApiError::from_invalid_request)?;
-    let link_legs = match (legs, purpose) {
-        (Some(legs), _) => Some(Box::pin(resolve_legs(&service, &legs)).await?),
-        (None, Purpose::Submit { is_linked: true, .. }) => Some(Vec::new()),
-        (None, _) => None,
+    let link = match purpose {
+        Purpose::Submit { terms, is_linked } if is_linked || legs.is_some() => {
+            Some(Box::pin(resolve_link(&service, terms, legs)).await?)
+        }
+        _ => None,
     };
     let (member, bytes) = (service.client.get_member(), body.clone());
     let prepare = move |configuration: &Configuration| {
         let mut message =
             run_cpu_job(bytes.len(), || PreparedMessage::new(configuration, member, &bytes));
-        match (purpose, &link_legs) {
+        match (purpose, &link) {
             (Purpose::Resolve, _) => message.expire_transactions(),
-            (_, Some(legs)) => message.link_transactions(legs.clone()),
+            (_, Some(link)) => message.link_transactions(link.clone()),
             (_, None) => {}
         }
         message
@@ -300,11 +303,21 @@ async fn settle_message(
     run_uncancelable(permits, settlement).await
 }
 
-async fn resolve_legs(service: &Service, legs: &[LegRequest]) -> Result<Vec<LinkLeg>, ApiError> {
+async fn resolve_link(
+    service: &Service,
+    terms: Terms,
+    legs: Option<Vec<LegRequest>>,
+) -> Result<MessageLink, ApiError> {
+    if terms.mode.is_some() || terms.priority.is_some() {
+        return Err(ApiError::from_invalid_request("a link has no mode and no priority"));
+    }
+    let Some(legs) = legs else { return Ok(MessageLink::Transactions) };
+    let member = service.client.get_member();
     let parse = |configuration: &Configuration| {
-        let legs = parse_legs(configuration, service.client.get_member(), legs);
-        let legs = legs.map_err(|error| ApiError::from_invalid_request(error.message))?;
-        Ok(legs.into_iter().map(|(leg, _)| leg).collect())
+        let document = build_link_document(configuration, member, &legs, None);
+        let document =
+            document.map_err(|error| error.message).and_then(|x| x.check_for_message(member));
+        document.map(MessageLink::Document).map_err(ApiError::from_invalid_request)
     };
     service.check_configuration(parse).await
 }
@@ -312,9 +325,6 @@ async fn resolve_legs(service: &Service, legs: &[LegRequest]) -> Result<Vec<Link
 impl MessageQuery {
     fn to_purpose(&self) -> Result<Purpose, ApiError> {
         let Self { mode, priority, timeout_ms, wait, linked: is_linked } = *self;
-        if is_linked && (mode.is_some() || priority.is_some()) {
-            return Err(ApiError::from_invalid_request("a link has no mode and no priority"));
-        }
         let terms = Terms { mode, priority, timeout_ms, wait }.check_options(true);
         Ok(Purpose::Submit { terms: terms.map_err(ApiError::from_invalid_request)?, is_linked })
     }

@@ -7,7 +7,7 @@ use axum::{
     extract::{Request, State},
     http::StatusCode,
 };
-use pelham_client::{Transfer, TransferResult};
+use pelham_client::TransferResult;
 use pelham_types::{AccountId, Configuration, Outcome, TransferId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -26,7 +26,7 @@ use super::{
     views::ResultView,
 };
 use pelham_payments::{
-    ResolveError, Terms, resolve_id,
+    ResolveError, Terms, TransferList, resolve_id,
     settlement::{get_status, is_already_settled},
 };
 
@@ -80,8 +80,9 @@ pub(super) async fn submit_transfer(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
-    let parse_body: BodyParser =
-        |configuration, debtor, body| Ok(vec![parse_transfer(configuration, debtor, body)?]);
+    let parse_body: BodyParser = |configuration, debtor, body| {
+        Ok(TransferList::Separate(vec![parse_transfer(configuration, debtor, body)?]))
+    };
     let results = settle_request(&service, record, request, parse_body, query.wait).await?;
     let (id, result) = (results[0].0, &results[0].1);
     let view = ResultView::new(&service.client, id, result, query.receipt);
@@ -115,7 +116,10 @@ pub(super) async fn submit_batch(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Json<BatchResponse>, ApiError> {
-    settle_list(service, query, record, request, parse_batch).await
+    let parse_body: BodyParser = |configuration, debtor, body| {
+        parse_batch(configuration, debtor, body).map(TransferList::Separate)
+    };
+    settle_list(service, query, record, request, parse_body).await
 }
 
 /// Submit the member's legs of a link, which settle together with all others or not at all
@@ -191,7 +195,7 @@ pub(super) async fn resolve_transfer(
 }
 
 /// Checks a JSON body as payments by the debtor.
-type BodyParser = fn(&Configuration, AccountId, &[u8]) -> Result<Vec<Transfer>, RequestError>;
+type BodyParser = fn(&Configuration, AccountId, &[u8]) -> Result<TransferList, RequestError>;
 
 /// Returns the id and the result of each transfer of `request`. Without a recent configuration
 /// nothing is sent, and the results are unknown: an earlier request may have settled them.
@@ -214,21 +218,23 @@ async fn settle_request(
         }
         checked => checked,
     };
-    let transfers = checked.as_deref().unwrap_or_default();
+    let transfers = checked.as_ref().map_or(&[][..], TransferList::get_transfers);
     let permits =
         service.admission.reserve_transfers(transfers.iter().map(|x| &x.payload), permit)?;
-    if checked.as_ref().is_ok_and(Vec::is_empty) {
+    let transfer_count = transfers.len();
+    if checked.is_ok() && transfer_count == 0 {
         return Ok(Vec::new());
     }
     let settlement = run_uncancelable(permits, async move {
         let terms = Terms { wait, ..Terms::default() };
         let submission = service.settler.begin_submission().with_terms(terms);
-        let submission = submission.with_refusal(checked.as_ref().is_ok_and(|x| x.len() == 1));
+        let submission = submission.with_refusal(transfer_count == 1);
         let checked = submission.confirm_check((configuration, checked), check, Result::is_err);
         let results = match checked.await {
             Ok(transfers) => {
-                let ids = Vec::from_iter(transfers.iter().map(|transfer| transfer.id));
-                Vec::from_iter(ids.into_iter().zip(submission.settle_transfers(transfers).await))
+                let ids =
+                    Vec::from_iter(transfers.get_transfers().iter().map(|transfer| transfer.id));
+                Vec::from_iter(ids.into_iter().zip(submission.settle_list(transfers).await))
             }
             Err(RequestError { unresolved_ids: Some(ids), .. })
                 if submission.is_aborted() && !ids.is_empty() =>

@@ -14,6 +14,7 @@ mod fingerprints;
 mod fixture;
 mod freshness;
 mod groups;
+mod links;
 mod nonces;
 mod open_payments;
 mod partitioned_pages;

@@ -5,6 +5,7 @@
 
 mod answer;
 mod directory_changes;
+mod link;
 mod liquidity;
 mod notice;
 mod prepare;
@@ -23,8 +24,9 @@ use pelham_iso20022::{
     pacs002::{Original, Status, StatusReport, TransactionStatus},
     scan_identity,
 };
-use pelham_types::{AccountId, Configuration, Link, LinkLeg, TransferId};
+use pelham_types::{AccountId, Configuration, TransferId};
 
+pub use self::link::MessageLink;
 use self::{
     answer::PreparedAnswer,
     liquidity::PreparedLiquidityTransfer,
@@ -34,9 +36,7 @@ use self::{
     transaction::PreparedTransaction,
 };
 pub(crate) use self::{returns::MAX_RETURN_COUNT, selection::list_elements};
-use crate::{
-    Ledger, OutcomeCounts, PaymentTotals, Unavailable, find_business_date, open_payments::LinkTerms,
-};
+use crate::{Ledger, OutcomeCounts, PaymentTotals, Unavailable, find_business_date};
 
 /// Reads are admitted in FIFO order, so without this limit no return of a large message would finish
 /// before nearly all of its reads.
@@ -49,8 +49,8 @@ pub struct PreparedMessage {
     name: Option<String>,
     /// Why the message is refused as a whole.
     rejection: Option<Rejection>,
-    /// Present if the transactions are linked: the legs of all debtors, or none if it has only these.
-    link_legs: Option<Vec<LinkLeg>>,
+    /// Present if the transactions are linked.
+    link: Option<MessageLink>,
     /// At most one of the remaining fields is non-empty.
     transactions: Vec<PreparedTransaction>,
     notice: Option<Box<PreparedNotice>>,
@@ -136,10 +136,10 @@ impl PreparedMessage {
         }
     }
 
-    /// Makes all transactions of a credit transfer settle together or not at all, and with the other
-    /// debtors' among `legs`. Those must be empty, or have the transactions too. Any other message is rejected.
-    pub fn link_transactions(&mut self, legs: Vec<LinkLeg>) {
-        self.link_legs = Some(legs);
+    /// Makes all transactions of a credit transfer settle together or not at all. Any other message is
+    /// rejected.
+    pub fn link_transactions(&mut self, link: MessageLink) {
+        self.link = Some(link);
         if self.rejection.is_none() && self.get_credit_transfer_type().is_none() {
             self.reject_message("only the transactions of a pacs.008 or pacs.009 can be linked");
         }
@@ -225,8 +225,7 @@ impl PreparedMessage {
 
     async fn execute_request(&self, ledger: &impl Ledger) -> StatusReport {
         // A single payment, the most frequent request, needs none of the state of several.
-        let ([item], None, None) = (&self.transactions[..], &self.rejection, &self.link_legs)
-        else {
+        let ([item], None, None) = (&self.transactions[..], &self.rejection, &self.link) else {
             return Box::pin(self.execute_general_request(ledger)).await;
         };
         let element = match self.get_credit_transfer_type() {
@@ -234,7 +233,7 @@ impl PreparedMessage {
             None => Ok(None),
         };
         let status = match element {
-            Ok(element) => item.settle_once(ledger, element, None).await,
+            Ok(element) => item.settle_once(ledger, element).await,
             Err(Unavailable) => item.build_status(None, Status::Pending),
         };
         self.build_report(vec![status])
@@ -263,11 +262,11 @@ impl PreparedMessage {
             Some(name) => (ledger.fetch_element(ledger.get_member(), name).await, usize::MAX),
             None => (Ok(None), MAX_CONCURRENT_RETURNS),
         };
-        let link = self.link_legs.as_ref().zip(element.ok());
-        let link = link.map(|(legs, element)| self.build_link(ledger, element, legs));
-        let (link, link_rejection) = match &link {
-            Some(result) => (result.as_ref().ok(), result.as_ref().err()),
-            None => (None, None),
+        let link_statuses = &match self.link.as_ref().zip(element.ok()) {
+            Some((link, element)) => {
+                Some(Box::pin(link.settle_transactions(ledger, element, &self.transactions)).await)
+            }
+            None => None,
         };
         let (mut first_indexes, mut repeats) = (HashMap::new(), Vec::new());
         let pending = Vec::from_iter(self.transactions.iter().enumerate().map(|(index, item)| {
@@ -281,11 +280,9 @@ impl PreparedMessage {
                     Ok(_) if first_index < index => {
                         item.build_status(id, Status::Rejected(reject_repeat()))
                     }
-                    Ok(element) => match link_rejection.filter(|_| id.is_some()) {
-                        Some(rejection) => Box::pin(item.refuse(ledger, id, rejection.clone()))
-                            .await
-                            .unwrap_or_else(|Unavailable| item.build_status(id, Status::Pending)),
-                        None => item.settle_once(ledger, element, link).await,
+                    Ok(element) => match link_statuses {
+                        Some(statuses) => statuses[index].clone(),
+                        None => item.settle_once(ledger, element).await,
                     },
                 }
             }
@@ -301,34 +298,6 @@ impl PreparedMessage {
             statuses[index].original = own.or(*original);
         }
         self.build_report(statuses)
-    }
-
-    /// Fails unless every transaction can be sent.
-    fn build_link(
-        &self,
-        ledger: &impl Ledger,
-        element: Option<IdElement>,
-        stated_legs: &[LinkLeg],
-    ) -> Result<LinkTerms, Rejection> {
-        let build_leg = |item: &PreparedTransaction| {
-            let (id, payment) = (item.derive_id(element)?, item.payment?);
-            let (debtor, creditor) = (ledger.get_member(), payment.creditor);
-            let (currency, amount) = (payment.currency.code, payment.amount);
-            let leg = LinkLeg { debtor, id, creditor, currency, amount };
-            item.validity.is_ok().then_some((leg, item.payload.len()))
-        };
-        let own_legs: Option<Vec<_>> = self.transactions.iter().map(build_leg).collect();
-        let own_legs = own_legs.ok_or("another transaction of the link is rejected".to_owned());
-        let link = own_legs.and_then(|own_legs| {
-            let other_legs = stated_legs.iter().filter(|leg| leg.debtor != ledger.get_member());
-            let legs = Vec::from_iter(own_legs.iter().map(|leg| leg.0).chain(other_legs.copied()));
-            if !stated_legs.is_empty() && Link::new(&legs) != Link::new(stated_legs) {
-                return Err("the member's legs of the link differ from the transactions".into());
-            }
-            let link = LinkTerms::new(legs, ledger.get_terms().timeout_ms)?;
-            own_legs.iter().try_for_each(|leg| link.check_payload_length(leg.1)).map(|()| link)
-        });
-        link.map_err(|detail| Rejection::new(Reason::LinkFailed, detail))
     }
 
     /// A refused message is rejected as a whole only if none of it has, or may have, an outcome.

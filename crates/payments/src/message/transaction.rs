@@ -16,7 +16,7 @@ use crate::{
     Ledger, Unavailable,
     legacy::{self, Content},
     links::{find_conflicting_payment, follow_links},
-    open_payments::{LinkTerms, finish_open_payment},
+    open_payments::finish_open_payment,
     resolution::resolve_result,
     settlement::{build_status, build_transfer, describe_original},
 };
@@ -72,7 +72,6 @@ impl PreparedTransaction {
         &self,
         ledger: &impl Ledger,
         element: Option<IdElement>,
-        link: Option<&LinkTerms>,
     ) -> TransactionStatus {
         let id = self.derive_id(element);
         // Boxed, so that the future of a valid credit transfer stays small.
@@ -80,7 +79,7 @@ impl PreparedTransaction {
             Some(id) if self.transaction.is_return() => {
                 Box::pin(self.settle_return(ledger, id)).await
             }
-            Some(id) => self.settle_credit_transfer(ledger, id, link).await,
+            Some(id) => self.settle_credit_transfer(ledger, id).await,
             None => Box::pin(self.refuse(ledger, None, self.reject_missing_element(element))).await,
         };
         status.unwrap_or_else(|Unavailable| self.build_status(id, Status::Pending))
@@ -90,7 +89,6 @@ impl PreparedTransaction {
         &self,
         ledger: &impl Ledger,
         id: TransferId,
-        link: Option<&LinkTerms>,
     ) -> Result<TransactionStatus, Unavailable> {
         if !self.is_resolution {
             if let Err(rejection) = &self.validity {
@@ -98,7 +96,7 @@ impl PreparedTransaction {
             }
             self.wait_for_start(ledger).await?;
         }
-        let result = ledger.submit_transfer(self.build_credit_transfer(ledger, id, link)).await;
+        let result = ledger.submit_transfer(self.build_credit_transfer(ledger, id)).await;
         match &result {
             // The usual result needs no further read, whose future is large.
             TransferResult::Certified(entry)
@@ -110,21 +108,20 @@ impl PreparedTransaction {
         }
     }
 
-    fn build_credit_transfer(
-        &self,
-        ledger: &impl Ledger,
-        id: TransferId,
-        link: Option<&LinkTerms>,
-    ) -> Transfer {
-        let keys = self.transaction.references.list_keys(id, ledger.has_unique_transaction_id());
-        let transfer = self.build_transfer(ledger, id).with_keys(keys);
-        match link {
-            _ if self.is_resolution => transfer.into_close(CloseReason::Resolved),
-            Some(link) => link.apply_to(ledger.get_member(), transfer),
-            None => {
+    fn build_credit_transfer(&self, ledger: &impl Ledger, id: TransferId) -> Transfer {
+        let transfer = self.build_keyed_transfer(ledger, id);
+        match self.is_resolution {
+            true => transfer.into_close(CloseReason::Resolved),
+            false => {
                 ledger.get_terms().merge_request(self.transaction.scheme_request).apply_to(transfer)
             }
         }
+    }
+
+    /// Returns the immediate transfer under `id`, with its keys.
+    pub fn build_keyed_transfer(&self, ledger: &impl Ledger, id: TransferId) -> Transfer {
+        let keys = self.transaction.references.list_keys(id, ledger.has_unique_transaction_id());
+        self.build_transfer(ledger, id).with_keys(keys)
     }
 
     /// Returns the transfer under `id`, without keys. If the transaction describes no payment, the
@@ -204,7 +201,7 @@ impl PreparedTransaction {
     ) -> Result<TransactionStatus, Unavailable> {
         let transfer = match self.transaction.is_return() {
             true => self.build_transfer(ledger, id),
-            false => self.build_credit_transfer(ledger, id, None),
+            false => self.build_credit_transfer(ledger, id),
         };
         let result = ledger.submit_transfer(transfer.into_close(CloseReason::Resolved)).await;
         let is_closed = matches!(&result, TransferResult::Certified(entry)

@@ -8,6 +8,7 @@ mod final_answers;
 mod final_rejections;
 mod fixture;
 mod ids;
+mod links;
 mod memory;
 mod model;
 mod old_messages;

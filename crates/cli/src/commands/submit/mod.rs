@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use futures_util::{FutureExt, StreamExt, stream};
 use pelham_client::ReadError;
-use pelham_connector::http::parse_link_legs;
+use pelham_connector::http::parse_link_document;
+use pelham_payments::message::MessageLink;
 use pelham_payments::{
     OutcomeCounts, Settler, Submission, Terms,
     message::{count_statuses, render_report},
@@ -134,16 +135,19 @@ fn link_messages(
     inputs: &mut [Input],
     link_file: Option<&Path>,
 ) -> anyhow::Result<()> {
-    let read_legs = |path: &Path| {
+    let read_link = |path: &Path| {
         let document = files::read_file(path, files::MAX_PROOF_BYTES)?;
-        parse_link_legs(session.get_configuration(), session.member, &document)
+        parse_link_document(session.get_configuration(), session.member, &document)
+            .and_then(|document| {
+                Ok(MessageLink::Document(document.check_for_message(session.member)?))
+            })
             .map_err(|error| session.qualify_refusal(anyhow!(error.message)))
             .with_context(|| format!("nothing was sent because of {}", path.display()))
     };
-    let legs = link_file.map(read_legs).transpose()?.unwrap_or_default();
+    let link = link_file.map_or(Ok(MessageLink::Transactions), read_link)?;
     for input in inputs {
         if let Content::Message(message) = &mut input.content {
-            message.link_transactions(legs.clone());
+            message.link_transactions(link.clone());
         }
     }
     Ok(())

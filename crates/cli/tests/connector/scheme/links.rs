@@ -53,7 +53,19 @@ fn linked_transactions_of_one_debtor_fail_together() {
     );
     let legs = json!({ "legs": [build_transfer("A", 1, "300"), build_transfer("B", 2, "500")] });
     assert_eq!(submit_link(&connector, "", &legs.to_string()), "settled settled");
+    let mut ambiguous = legs.clone();
+    ambiguous["legs"][1]["debtor"] = "0".into();
+    let error = connector.post_body("/v1/links", &ambiguous).expect_json(400).to_string();
+    assert!(error.contains("legs[0]: debtor is missing"), "{error}");
     wait_for_position(&cluster, 0, ["999000.00", "0.00"]);
+
+    let request = add_fields(legs, json!({ "xml": crate::PACS008 }));
+    connector.post_body("/v1/messages?mode=queued", &request).expect_json(400);
+    let request = json!({ "xml": crate::PACS008, "legs": [] });
+    assert_eq!(
+        connector.post_body("/v1/messages", &request).expect_json(200)["group_status"],
+        "ACSC"
+    );
 }
 
 #[test]

@@ -73,11 +73,12 @@ pub struct Source {
     key_indexes: [u16; MEMBER_COUNT],
 }
 
-/// One group or one operation.
+/// One group, one link or one operation.
 #[derive(Clone)]
 pub(super) struct SignedBundle {
     pub bundle: Bundle,
-    pub source: Option<Arc<Source>>,
+    /// One for each instruction, or none.
+    pub sources: Vec<Arc<Source>>,
 }
 
 pub struct StoredEntry {
@@ -249,7 +250,7 @@ impl Chain {
     pub fn fund_currency(&mut self, member: AccountId, currency: CurrencyCode, amount: i64) {
         let instruction = Instruction::new(self.generate_id(), member, currency, amount, b"");
         let bundle = self.build_bundle(OPERATOR, vec![instruction]);
-        self.execute_block(vec![SignedBundle { bundle, source: None }]);
+        self.execute_block(vec![SignedBundle { bundle, sources: Vec::new() }]);
     }
 
     /// Registers the elements of pacs.008 and pacs.009, in that order.
@@ -280,7 +281,7 @@ impl Chain {
         let instruction = operation.to_instruction(self.generate_id());
         let mut bundle = self.build_bundle(debtor, vec![instruction]);
         bundle.authority.as_mut().unwrap().operation = Some(operation);
-        self.execute_block(vec![SignedBundle { bundle, source: None }]);
+        self.execute_block(vec![SignedBundle { bundle, sources: Vec::new() }]);
         assert_eq!(self.get_configuration().height, self.get_header().height, "invalid operation");
     }
 
@@ -303,10 +304,8 @@ impl Chain {
         bundle.expires_at_ms = transfer.expires_at_ms.unwrap_or(bundle.expires_at_ms);
         bundle.recipients = Some(self.ledger.get_configuration().get_recipients());
         let key_indexes = std::array::from_fn(|index| self.key_files[index].keys.len() as u16 - 1);
-        SignedBundle {
-            bundle,
-            source: Some(Source { request_index, transfer, key_indexes }.into()),
-        }
+        let source = Arc::new(Source { request_index, transfer, key_indexes });
+        SignedBundle { sources: vec![source; bundle.instructions.len()], bundle }
     }
 
     /// The ledger checks a bundle's key, but leaves its signature to the validators.
@@ -355,8 +354,9 @@ impl Chain {
         batches[0].bundles = bundles.iter().map(|item| item.bundle.clone()).collect();
         let execution = self.ledger.execute_block(&block, batches.iter(), &mut self.index).unwrap();
         self.certification_times.push(Instant::now());
-        let sources = (bundles.iter())
-            .flat_map(|item| item.bundle.instructions.iter().map(|_| item.source.clone()));
+        let sources = (bundles.iter()).flat_map(|item| {
+            (0..item.bundle.instructions.len()).map(|x| item.sources.get(x).cloned())
+        });
         let sources = sources.zip(&execution.outcomes).filter(|item| item.1.is_some());
         // Derived entries have no source.
         let sources = sources.map(|(source, _)| source).chain(std::iter::repeat(None));
@@ -378,7 +378,7 @@ impl Chain {
                 for key in keys {
                     let marker = Instruction::new_marker(key.id, [0; 16]);
                     let bundle = self.build_bundle(*debtor, vec![marker]);
-                    self.execute_block(vec![SignedBundle { bundle, source: None }]);
+                    self.execute_block(vec![SignedBundle { bundle, sources: Vec::new() }]);
                 }
             }
         }

@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
-use pelham_client::{CertifiedEntry, Cursor, Step, Transfer, TransferContent, TransferResult};
+use pelham_client::{
+    CertifiedEntry, Cursor, LinkedTransfers, Step, Transfer, TransferContent, TransferResult,
+};
 use pelham_payments::{Ledger, Terms, Unavailable};
 use pelham_types::{AccountId, Configuration, Header, Height, IdElement, TransferId};
 use rand::{Rng, seq::IndexedRandom};
@@ -104,6 +106,26 @@ impl Session {
         None
     }
 
+    /// Sends `legs` in one bundle and returns true, unless one of their ids or keys is used.
+    fn send_link(&self, legs: &[Transfer]) -> bool {
+        let chain = self.network.lock_chain();
+        let keys = chain.derive_fingerprint_keys(self.member);
+        let sign_leg = |leg: &Transfer| {
+            chain.sign_group(self.member, leg.build_group(&keys), (self.request_index, leg.clone()))
+        };
+        let mut signed = sign_leg(&legs[0]);
+        for leg in legs[1..].iter().map(sign_leg) {
+            signed.bundle.instructions.extend(leg.bundle.instructions);
+            signed.sources.extend(leg.sources);
+        }
+        let ids = &signed.bundle.instructions;
+        let is_unused = ids.iter().all(|item| chain.find_entry(self.member, item.id).is_none());
+        if is_unused {
+            self.network.schedule_bundle(signed, Duration::ZERO);
+        }
+        is_unused
+    }
+
     fn handle_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> Step {
         let keys = self.network.lock_chain().derive_fingerprint_keys(self.member);
         let handle_entry = |transfer: &Transfer, entry| transfer.handle_entry(entry, &keys);
@@ -157,7 +179,7 @@ impl Ledger for Session {
     }
 
     async fn submit_transfer(&self, mut transfer: Transfer) -> TransferResult {
-        transfer.nonce = Some(self.network.lock_chain().rng.random());
+        transfer.nonce.get_or_insert_with(|| self.network.lock_chain().rng.random());
         transfer.start_timeout(self.network.lock_chain().get_header().time_ms);
         if let Some(bug) = self.planted_bug {
             transfer = bug.alter_submission(transfer);
@@ -185,6 +207,16 @@ impl Ledger for Session {
             transfer = *close;
         }
         TransferResult::Unknown
+    }
+
+    async fn submit_link(&self, link: LinkedTransfers) -> Vec<TransferResult> {
+        let link = link.with_nonces();
+        while self.send_link(link.get_legs()) {
+            sleep(MAX_LATENCY + BLOCK_INTERVAL).await;
+        }
+        // The link has been executed or can never settle, so each leg may now be sent by itself.
+        let results = link.get_legs().iter().map(|leg| self.submit_transfer(leg.clone()));
+        futures_util::future::join_all(Vec::from_iter(results)).await
     }
 
     async fn compare_entry(&self, transfer: &Transfer, entry: CertifiedEntry) -> TransferResult {

@@ -1,0 +1,119 @@
+//! The terms of a link, which mean the same to each of its debtors, and a debtor's part of them.
+
+use pelham_client::{LinkedTransfers, Mode, Transfer};
+use pelham_types::{AccountId, Link, LinkLeg, MAX_LINK_LEGS};
+
+use crate::terms::{check_timeout, select_waiting_timeout};
+
+/// The checked legs of one link, of all debtors.
+#[derive(Clone, Debug)]
+pub struct LinkDocument {
+    /// Each leg's debtor and plain transfer.
+    legs: Vec<(AccountId, Transfer)>,
+    link: Link,
+    timeout_ms: Option<u32>,
+}
+
+/// The transfers of one request.
+#[derive(Clone, Debug)]
+pub enum TransferList {
+    /// The ledger executes each by itself. That includes the reserved legs of a link of several debtors.
+    Separate(Vec<Transfer>),
+    /// The legs of a link of one debtor.
+    Linked(LinkedTransfers),
+}
+
+impl LinkDocument {
+    /// Checks `legs`. `timeout_ms` limits the wait for other debtors.
+    pub fn new(legs: Vec<(AccountId, Transfer)>, timeout_ms: Option<u32>) -> Result<Self, String> {
+        check_timeout(timeout_ms)?;
+        let link = Link::new(&list_terms(&legs)).ok_or_else(|| {
+            let count = legs.len();
+            format!(
+                "a link needs 2 to {MAX_LINK_LEGS} legs with distinct ids, and this one has {count}"
+            )
+        })?;
+        Ok(Self { legs, link, timeout_ms })
+    }
+
+    /// Refuses a document whose legs of `member` cannot be the transactions of a message.
+    pub fn check_for_message(self, member: AccountId) -> Result<Self, String> {
+        if self.list_own_legs(member)?.iter().any(|leg| !leg.payload.is_empty()) {
+            let remedy = "its payload is the message, so remove payload_base64";
+            return Err(format!("a leg of member {member} has a payload; {remedy}"));
+        }
+        Ok(self)
+    }
+
+    /// Returns this link with `transfers` as the legs of `member`. Of two deadlines or timeouts, the
+    /// earlier one applies.
+    pub(crate) fn replace_own_legs(
+        &self,
+        member: AccountId,
+        transfers: Vec<Transfer>,
+        timeout_ms: Option<u32>,
+    ) -> Result<Self, String> {
+        let stated_legs = self.list_own_legs(member)?;
+        let apply_deadline = |transfer: Transfer| {
+            let stated = stated_legs.iter().filter(|leg| leg.id == transfer.id);
+            let deadlines =
+                stated.filter_map(|leg| leg.expires_at_ms).chain(transfer.expires_at_ms);
+            (member, Transfer { expires_at_ms: deadlines.min(), ..transfer })
+        };
+        let other_legs = self.legs.iter().filter(|(debtor, _)| *debtor != member).cloned();
+        let legs = transfers.into_iter().map(apply_deadline).chain(other_legs).collect();
+        let document = Self::new(legs, timeout_ms.into_iter().chain(self.timeout_ms).min()).ok();
+        (document.filter(|document| document.link == self.link))
+            .ok_or_else(|| "the member's legs of the link differ from the transactions".into())
+    }
+
+    /// Returns the legs that `member` pays, in the document's order.
+    pub fn build_transfers(&self, member: AccountId) -> Result<TransferList, String> {
+        let own_legs = self.list_own_legs(member)?;
+        // A longer payload could keep the legs from sharing a bundle.
+        let limit = Transfer::get_max_linked_payload_bytes(self.link);
+        if let Some(length) = own_legs.iter().map(|leg| leg.payload.len()).find(|x| *x > limit) {
+            let limit = format!("the limit in this link is {limit}");
+            return Err(format!("a leg's payload has {length} bytes; {limit}"));
+        }
+        if own_legs.len() == self.legs.len() {
+            let link = LinkedTransfers::new(member, own_legs);
+            return link.map(TransferList::Linked).map_err(|error| error.to_string());
+        }
+        let terms = list_terms(&self.legs);
+        let build_reservation = |transfer: Transfer| {
+            let timeout_ms = select_waiting_timeout(self.timeout_ms, &transfer);
+            let deadline_ms = transfer.expires_at_ms.unwrap_or(u64::MAX);
+            let kind = Link::build_reservation_kind(&terms, member, transfer.id, deadline_ms);
+            let transfer = transfer.with_mode(Mode::TwoPhase, timeout_ms);
+            transfer.with_kind(kind.expect("the transfer is a leg"))
+        };
+        Ok(TransferList::Separate(own_legs.into_iter().map(build_reservation).collect()))
+    }
+
+    fn list_own_legs(&self, member: AccountId) -> Result<Vec<Transfer>, String> {
+        let own_legs = self.legs.iter().filter(|(debtor, _)| *debtor == member);
+        let own_legs = Vec::from_iter(own_legs.map(|(_, transfer)| transfer.clone()));
+        match own_legs.is_empty() {
+            true => Err(format!("member {member} is the debtor of no leg")),
+            false => Ok(own_legs),
+        }
+    }
+}
+
+impl TransferList {
+    /// Returns the transfers, in the order of their results.
+    pub fn get_transfers(&self) -> &[Transfer] {
+        match self {
+            Self::Separate(transfers) => transfers,
+            Self::Linked(link) => link.get_legs(),
+        }
+    }
+}
+
+fn list_terms(legs: &[(AccountId, Transfer)]) -> Vec<LinkLeg> {
+    let get_terms = |(debtor, transfer): &(AccountId, Transfer)| {
+        LinkLeg::from_instruction(*debtor, &transfer.to_bare_instruction())
+    };
+    legs.iter().map(get_terms).collect()
+}

@@ -1,0 +1,183 @@
+//! The transactions of a linked message, which are sent together or not at all.
+
+use futures_util::future::{join_all, try_join_all};
+use pelham_client::TransferResult;
+use pelham_iso20022::{
+    IdElement, Reason, Rejection,
+    pacs002::{Status, TransactionStatus},
+};
+use pelham_types::{Height, Kind, TransferId};
+
+use super::transaction::PreparedTransaction;
+use crate::{Ledger, LinkDocument, TransferList, Unavailable};
+
+/// What the transactions of a message are linked with.
+#[derive(Clone, Debug)]
+pub enum MessageLink {
+    /// Each other.
+    Transactions,
+    /// The other debtors' legs in this document, which also lists the transactions.
+    Document(LinkDocument),
+}
+
+/// A transaction that has passed its own checks, and its id.
+type Leg<'a> = (&'a PreparedTransaction, TransferId);
+
+impl MessageLink {
+    /// Returns the status of each of `transactions`.
+    pub(super) async fn settle_transactions(
+        &self,
+        ledger: &impl Ledger,
+        element: Option<IdElement>,
+        transactions: &[PreparedTransaction],
+    ) -> Vec<TransactionStatus> {
+        let legs = transactions.iter().map(|item| find_leg(item, element));
+        let Some(legs) = legs.collect::<Option<Vec<_>>>() else {
+            return refuse_with_invalid_legs(ledger, element, transactions).await;
+        };
+        let statuses = match self.build_transfers(ledger, &legs) {
+            Ok(transfers) => submit_legs(ledger, &legs, transfers).await,
+            Err(detail) => {
+                let refusals = legs
+                    .iter()
+                    .map(|(item, id)| item.refuse(ledger, Some(*id), reject_leg(&detail)));
+                join_all(Vec::from_iter(refusals)).await
+            }
+        };
+        legs.into_iter().zip(statuses).map(|(leg, status)| unwrap_status(leg, status)).collect()
+    }
+
+    fn build_transfers(
+        &self,
+        ledger: &impl Ledger,
+        legs: &[Leg<'_>],
+    ) -> Result<TransferList, String> {
+        if legs.iter().any(|(item, _)| item.transaction.scheme_request.is_instant) {
+            return Err(
+                "an INST transaction needs its creditor's answer, and cannot be linked".into()
+            );
+        }
+        let (member, timeout_ms) = (ledger.get_member(), ledger.get_terms().timeout_ms);
+        let transfers = legs.iter().map(|(item, id)| item.build_keyed_transfer(ledger, *id));
+        let document = match self {
+            Self::Transactions => LinkDocument::new(
+                transfers.map(|transfer| (member, transfer)).collect(),
+                timeout_ms,
+            ),
+            Self::Document(stated) => {
+                stated.replace_own_legs(member, transfers.collect(), timeout_ms)
+            }
+        };
+        document?.build_transfers(member)
+    }
+}
+
+fn find_leg(item: &PreparedTransaction, element: Option<IdElement>) -> Option<Leg<'_>> {
+    item.derive_id(element).filter(|_| item.validity.is_ok()).map(|id| (item, id))
+}
+
+fn reject_leg(detail: &str) -> Rejection {
+    Rejection::new(Reason::LinkFailed, detail)
+}
+
+fn unwrap_status(
+    (item, id): Leg<'_>,
+    status: Result<TransactionStatus, Unavailable>,
+) -> TransactionStatus {
+    status.unwrap_or_else(|Unavailable| item.build_status(Some(id), Status::Pending))
+}
+
+/// Sends nothing until every leg may start.
+async fn submit_legs(
+    ledger: &impl Ledger,
+    legs: &[Leg<'_>],
+    transfers: TransferList,
+) -> Vec<Result<TransactionStatus, Unavailable>> {
+    let starts = Vec::from_iter(legs.iter().map(|(item, _)| item.wait_for_start(ledger)));
+    if try_join_all(starts).await.is_err() {
+        return legs.iter().map(|_| Err(Unavailable)).collect();
+    }
+    let results = match transfers {
+        TransferList::Separate(transfers) => {
+            join_all(Vec::from_iter(transfers.into_iter().map(|x| ledger.submit_transfer(x)))).await
+        }
+        TransferList::Linked(link) => {
+            let results = ledger.submit_link(link).await;
+            if let Some(statuses) = report_earlier_link(ledger, legs, &results).await {
+                return statuses;
+            }
+            results
+        }
+    };
+    let reports = legs.iter().zip(results);
+    join_all(Vec::from_iter(reports.map(|((item, id), x)| item.report_result(ledger, *id, x))))
+        .await
+}
+
+/// Returns the statuses of an earlier link of exactly these transactions, if `results` conflict with one.
+/// A link's digest covers its creditors, which the same agents name only until the directory changes.
+async fn report_earlier_link(
+    ledger: &impl Ledger,
+    legs: &[Leg<'_>],
+    results: &[TransferResult],
+) -> Option<Vec<Result<TransactionStatus, Unavailable>>> {
+    let get_conflict = |result: &TransferResult| match result {
+        TransferResult::Conflict(entry) => Some(entry.clone()),
+        _ => None,
+    };
+    let entries = results.iter().map(get_conflict).collect::<Option<Vec<_>>>()?;
+    let kind @ Kind::LinkedTransfer { link } = entries[0].get_entry().instruction.kind else {
+        return None;
+    };
+    if usize::from(link.leg_count) != legs.len()
+        || entries.iter().any(|entry| entry.get_entry().instruction.kind != kind)
+    {
+        return None;
+    }
+    let reports = legs.iter().zip(entries).map(|((item, id), x)| item.report_entry(ledger, *id, x));
+    let statuses = join_all(Vec::from_iter(reports)).await;
+    statuses.iter().flatten().all(|status| status.original.is_none()).then_some(statuses)
+}
+
+/// An earlier copy may have been sent while all legs were valid. So a valid leg is rejected only once
+/// an invalid one has its final status, and only if it has no entry as of that status.
+async fn refuse_with_invalid_legs(
+    ledger: &impl Ledger,
+    element: Option<IdElement>,
+    transactions: &[PreparedTransaction],
+) -> Vec<TransactionStatus> {
+    let invalid = transactions.iter().filter(|item| find_leg(item, element).is_none());
+    let refusals = Vec::from_iter(invalid.map(|item| item.settle_once(ledger, element)));
+    let invalid_statuses = join_all(refusals).await;
+    let has_ended = (invalid_statuses.iter())
+        .any(|item| matches!(item.status, Status::Settled { .. } | Status::Rejected(_)));
+    let locations = (invalid_statuses.iter())
+        .filter_map(|item| item.status.get_location().or(item.original.map(|x| x.location)));
+    let min_height = locations.map(|location| location.height).max().unwrap_or(0);
+    let legs = transactions.iter().filter_map(|item| find_leg(item, element));
+    let refusals = legs.map(|leg| refuse_valid_leg(ledger, leg, min_height, has_ended));
+    let mut valid_statuses = join_all(Vec::from_iter(refusals)).await.into_iter();
+    let mut invalid_statuses = invalid_statuses.into_iter();
+    let take_status = |item| match find_leg(item, element) {
+        Some(leg) => valid_statuses.next().map(|status| unwrap_status(leg, status)),
+        None => invalid_statuses.next(),
+    };
+    transactions.iter().filter_map(take_status).collect()
+}
+
+/// `has_ended` is whether the link has settled up to `min_height`, or else never can.
+async fn refuse_valid_leg(
+    ledger: &impl Ledger,
+    (item, id): Leg<'_>,
+    min_height: Height,
+    has_ended: bool,
+) -> Result<TransactionStatus, Unavailable> {
+    match ledger.find_entry(ledger.get_member(), id, min_height).await? {
+        Some(entry) => item.report_entry(ledger, id, entry).await,
+        None if has_ended => {
+            let rejection = reject_leg("another transaction of the link is rejected");
+            item.refuse(ledger, Some(id), rejection).await
+        }
+        None => Err(Unavailable),
+    }
+}
