@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
+use pelham_crypto::signature::PublicKey;
 use pelham_signer::Signer;
 use pelham_tls::Identity;
 use pelham_types::{AccountId, ClientKeys, Configuration, Digest, Network};
@@ -46,6 +47,14 @@ impl Credentials {
         Arc::new(Self { key, identity, cipher, network_id: network.id, member })
     }
 
+    /// Returns the encryption key that `configuration` lists for the key in use, if its secret is not loaded.
+    pub fn find_missing_secret(&self, configuration: &Configuration) -> Option<PublicKey> {
+        let public_key = self.key.get_public_key();
+        let encryption_key = configuration.get_encryption_key(public_key);
+        let is_missing = self.cipher.get_keys().find_decryption_key(&encryption_key).is_none();
+        (is_missing && configuration.find_key(&public_key).is_some()).then_some(encryption_key)
+    }
+
     /// Derives a MAC key from each loaded decryption key that `configuration` lists for the member.
     /// Returns `None` without that of the signing key.
     pub fn derive_fingerprint_keys(
@@ -78,11 +87,7 @@ impl Client {
     pub fn find_key_failure(&self) -> Option<String> {
         let (credentials, configuration) =
             (self.endpoint.get_credentials(), self.get_configuration());
-        let public_key = credentials.key.get_public_key();
-        let is_listed = configuration.find_key(&public_key).is_some();
-        let encryption_key = configuration.get_encryption_key(public_key);
-        if is_listed && credentials.cipher.get_keys().find_decryption_key(&encryption_key).is_none()
-        {
+        if let Some(encryption_key) = credentials.find_missing_secret(&configuration) {
             return Some(format!(
                 "the key file lacks the secret of the registered encryption key {encryption_key}; \
                  restore the file, or run `pelham key rotate`"

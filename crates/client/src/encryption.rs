@@ -63,8 +63,7 @@ impl PayloadCipher {
 
     /// Also decrypts with `added_keys` from now on.
     pub fn add_keys(&self, added_keys: &ClientKeys) {
-        let mut keys = self.keys.lock();
-        added_keys.iter().cloned().for_each(|key| keys.add_pending(key));
+        self.keys.lock().merge_keys(added_keys);
     }
 
     /// Encrypts to the current keys in `configuration`. Also returns the digests of each transfer

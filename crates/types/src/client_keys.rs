@@ -65,6 +65,16 @@ impl ClientKeys {
         }
     }
 
+    /// Adds each of `other` of which a half is new. A restored key file may have another decryption
+    /// key for a known signing key.
+    pub fn merge_keys(&mut self, other: &Self) {
+        for key in other.iter() {
+            if self.iter().all(|known| known.get_public_pair() != key.get_public_pair()) {
+                self.pending.push(key.clone());
+            }
+        }
+    }
+
     /// Makes `new_key`, which may be a known one, the current key, and keeps all others.
     pub fn rotate(&mut self, new_key: impl Into<ClientKey>) {
         self.retired.push(std::mem::replace(&mut self.current, new_key.into()));

@@ -23,6 +23,7 @@ const REFUSAL_PERIOD: Duration = Duration::from_millis(700);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A key file that stays unreadable for this long has no further key.
 const KEY_FILE_TIMEOUT: Duration = Duration::from_secs(30);
+const SECRET_RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_PROBES: usize = 8;
 
 /// What is known about the member's keys.
@@ -69,6 +70,7 @@ pub(crate) async fn follow_keys(endpoint: Arc<Endpoint>, owner: Option<AccountId
         tokio::select! {
             () = endpoint.wait_for_configuration(is_key_revoked) => {}
             () = endpoint.wait_for_refusals() => {}
+            () = reload_missing_secret(endpoint) => {}
         }
         let result = follower.search_keys(key).await;
         endpoint.clear_refusals();
@@ -80,6 +82,16 @@ pub(crate) async fn follow_keys(endpoint: Arc<Endpoint>, owner: Option<AccountId
             }
             SearchResult::NoKey => endpoint.set_key_status(KeyStatus::Refused),
         }
+    }
+}
+
+/// Reads the key file again for as long as it lacks the registered decryption key. Never returns.
+async fn reload_missing_secret(endpoint: &Endpoint) {
+    let credentials = endpoint.get_credentials();
+    loop {
+        endpoint.wait_for_configuration(|it| credentials.find_missing_secret(it).is_some()).await;
+        endpoint.reload_keys();
+        sleep(SECRET_RELOAD_INTERVAL).await;
     }
 }
 
@@ -230,4 +242,44 @@ fn list_candidates(configuration: &Configuration, keys: &ClientKeys) -> Vec<Clie
 
 fn is_revoked(configuration: &Configuration, key: &PublicKey) -> bool {
     configuration.find_key(key).is_some_and(|(_, record)| record.revoked_height.is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use pelham_crypto::signature::SigningKey;
+    use pelham_types::{FaultBounds, Network, development::DevelopmentNetwork};
+
+    use super::*;
+    use crate::{ClientOptions, KeyLoader};
+
+    #[tokio::test(start_paused = true)]
+    async fn restored_key_file_ends_the_key_failure() {
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        let DevelopmentNetwork { mut genesis, client_keys, .. } =
+            DevelopmentNetwork::generate(bounds, &mut rand::rng());
+        let [registered, recreated] = [1, 2].map(|byte| ClientKey::Separate {
+            signing_key: client_keys[0].clone(),
+            decryption_key: SigningKey::from_bytes(&[byte; 32]),
+        });
+        let encryption_key = registered.get_decryption_key().get_public_key();
+        genesis.encryption_keys.insert(registered.get_public_key(), encryption_key);
+        let is_restored = Arc::new(AtomicBool::new(false));
+        let (files, flag) = ([recreated.clone(), registered], is_restored.clone());
+        let load_keys =
+            move || Some(files[usize::from(flag.load(Ordering::Relaxed))].clone().into());
+        let options =
+            ClientOptions { key_loader: Some(KeyLoader::new(load_keys)), ..Default::default() };
+        let network = Arc::new(Network::new(genesis).unwrap());
+        let endpoint =
+            Arc::new(Endpoint::new(network, AccountId(0), recreated.into(), options).unwrap());
+        tokio::spawn(follow_keys(endpoint.clone(), Some(AccountId(0))));
+        for expected in [Some(encryption_key), None] {
+            sleep(3 * SECRET_RELOAD_INTERVAL).await;
+            let configuration = endpoint.get_configuration();
+            assert_eq!(endpoint.get_credentials().find_missing_secret(&configuration), expected);
+            is_restored.store(true, Ordering::Relaxed);
+        }
+    }
 }

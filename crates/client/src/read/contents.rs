@@ -3,6 +3,7 @@
 use std::{slice, time::Duration};
 
 use pelham_crypto::envelope::{OpenedPayload, PayloadOpening};
+use pelham_crypto::signature::PublicKey;
 use pelham_types::{
     Entry, Height, client_protocol::OBSERVER, client_protocol::PayloadResult, derive_transfer_id,
 };
@@ -141,18 +142,29 @@ impl Reader {
     pub async fn reload_keys(&self) -> Result<(), ReadError> {
         let (endpoint, deadline) = (&self.endpoint, self.get_deadline());
         let configuration = endpoint.get_configuration();
-        while !endpoint.reload_keys() {
+        let is_current = |key: &PublicKey| configuration.is_current_key(endpoint.member, key);
+        let (keys, current_key) = loop {
+            let is_read = endpoint.reload_keys();
+            let keys = endpoint.get_credentials().cipher.get_keys();
+            let current_key = keys.iter().map(|key| key.get_public_key()).find(is_current);
+            let lacks_secret =
+                |key| keys.find_decryption_key(&configuration.get_encryption_key(key)).is_none();
+            let cause = match is_read {
+                false => "the key file cannot be read",
+                true if current_key.is_some_and(lacks_secret) => {
+                    "the key file lacks the secret of the registered encryption key; restore the \
+                     file, or run `pelham key rotate`"
+                }
+                true => break (keys, current_key),
+            };
             if Instant::now() >= deadline {
-                return Err(self.build_timeout_error("the key file cannot be read"));
+                return Err(self.build_timeout_error(cause));
             }
             sleep(KEY_RELOAD_DELAY).await;
-        }
-        let keys = endpoint.get_credentials().cipher.get_keys();
+        };
         // A configuration that does not list the key in use is older than that key.
         let is_listed = configuration.find_key(&keys.get_current().get_public_key()).is_some();
-        let is_current = |key| configuration.is_current_key(endpoint.member, &key);
-        let has_current_key = keys.iter().map(|key| key.get_public_key()).any(is_current);
-        (has_current_key || !is_listed).then_some(()).ok_or(ReadError::KeyRefused)
+        (current_key.is_some() || !is_listed).then_some(()).ok_or(ReadError::KeyRefused)
     }
 }
 
