@@ -55,6 +55,8 @@ OUTCOMES = (
     "acceptance_required",
     "not_open",
     "not_authorized",
+    "debtor_key_revoked",
+    "creditor_key_revoked",
 )
 
 

@@ -122,9 +122,11 @@ impl Reason {
             | Outcome::NotOpen
             | Outcome::NotAuthorized => Some(Self::Forbidden),
             Outcome::CreditorSignedOff => Some(Self::CreditorOffline),
-            Outcome::DebtorFrozen | Outcome::DebtorSuspended | Outcome::CreditorSuspended => {
-                Some(Self::BlockedAccount)
-            }
+            Outcome::DebtorFrozen
+            | Outcome::DebtorKeyRevoked
+            | Outcome::CreditorKeyRevoked
+            | Outcome::DebtorSuspended
+            | Outcome::CreditorSuspended => Some(Self::BlockedAccount),
             Outcome::CreditorRemoved => Some(Self::ClosedAccount),
             Outcome::Recorded
             | Outcome::Duplicate

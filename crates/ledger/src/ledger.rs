@@ -197,7 +197,7 @@ impl Ledger {
         LedgerTime {
             time_ms: self.core.last_header.map_or(0, |header| header.time_ms),
             reset_height: self.get_rule_state().map_or(0, |state| state.clock.get_reset_height()),
-            next_deadline_ms: self.open_payments.get_deadline_bound_ms(),
+            next_deadline_ms: self.open_payments.get_next_event_ms(),
         }
     }
 
@@ -285,7 +285,9 @@ impl Ledger {
     ) -> Result<Execution, ExecutionError<Index::Error>> {
         let (block, block_id) = (&full_block.block, full_block.block.compute_id());
         assert_eq!(block.get_parent_id(), self.get_last_block(), "blocks must execute in order");
+        let had_version_5 = self.get_rule_state().is_some_and(RuleState::has_version_5);
         let block_version = self.select_rules(full_block)?;
+        let has_version_5 = self.get_rule_state().is_some_and(RuleState::has_version_5);
         let parent_time_ms = self.get_time().time_ms;
         let mut rule_state = match &mut self.core.format {
             StateFormat::Rules(state) => Some(&mut **state),
@@ -313,6 +315,8 @@ impl Ledger {
             block: block_id,
             block_version,
             time_ms,
+            parent_time_ms,
+            is_version_5_start: has_version_5 && !had_version_5,
             first_sequence: self.core.entry_count,
             balances: &mut self.core.balances,
             accounts: &mut self.accounts,
@@ -378,8 +382,11 @@ impl Ledger {
             |chunk| leaves.extend(Entry::hash_leaves(chunk)),
         );
         let tree = MerkleTree::new(leaves);
-        if let StateFormat::Rules(state) = &mut self.core.format {
-            state.bucket_digests = BucketCounts::hash_busy_accounts(&entries, account_count);
+        if let StateFormat::Rules(state) = &mut self.core.format
+            && state.has_version_5()
+        {
+            state.version_5.bucket_digests =
+                BucketCounts::hash_busy_accounts(&entries, account_count);
         }
         let (balances_root, state_proof) = self.commit_state();
         let header = Header {

@@ -32,5 +32,8 @@ pub use id_chain::IdChain;
 pub use index::{IdClaim, MemoryIndex, TransferIndex};
 pub use ledger::{Execution, ExecutionError, Ledger, UpgradeRequired};
 pub use parts::{LedgerBuilder, Part, PartialLedger};
-pub use rules::{MAX_BLOCK_EXPIRIES, MAX_OFFSETTING_STEPS, OFFSETTING_STEPS_PER_MS, RuleState};
+pub use rules::{
+    MAX_BLOCK_EXPIRIES, MAX_BLOCK_TERMINATIONS, MAX_OFFSETTING_STEPS, OFFSETTING_STEPS_PER_MS,
+    RuleState,
+};
 pub use state::{Accounts, ActivityTable, Balances, StateAccumulator};

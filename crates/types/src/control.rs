@@ -123,7 +123,24 @@ impl WindowLimit {
         (self.peaks[0], self.last_slot) = (self.peaks[0].max(0), slot);
     }
 
+    /// Returns whether the last flow has a later slot than `time_ms`, so that no flow ages.
+    pub fn is_ahead_of(&self, time_ms: u64) -> bool {
+        self.last_slot > self.get_slot(time_ms)
+    }
+
+    /// Lets the flows age from `time_ms` on, after ledger time has fallen to that from `parent_time_ms`.
+    pub fn rebase_flows(&mut self, parent_time_ms: u64, time_ms: u64) {
+        // The slot of `time_ms` may be about to end, so the flows become one slot younger.
+        let aged_until_ms = parent_time_ms.saturating_sub(self.get_slot_length_ms());
+        self.record_outflow(aged_until_ms.max(time_ms), 0);
+        self.record_outflow(time_ms, 0);
+    }
+
     fn get_slot(&self, time_ms: u64) -> u64 {
-        time_ms / u64::from(self.window_ms).div_ceil(WINDOW_SLOT_COUNT as u64).max(1)
+        time_ms / self.get_slot_length_ms()
+    }
+
+    fn get_slot_length_ms(&self) -> u64 {
+        u64::from(self.window_ms).div_ceil(WINDOW_SLOT_COUNT as u64).max(1)
     }
 }

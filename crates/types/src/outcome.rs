@@ -82,6 +82,10 @@ pub enum Outcome {
     NotOpen,
     /// The control is looser than the current one, and lacks the administrators' approvals.
     NotAuthorized,
+    /// The operators have revoked or replaced the debtor's key while the payment was open.
+    DebtorKeyRevoked,
+    /// The operators have revoked or replaced the creditor's key while the payment was open.
+    CreditorKeyRevoked,
 }
 
 impl Outcome {
@@ -129,6 +133,8 @@ impl Outcome {
             Self::AcceptanceRequired => "acceptance_required",
             Self::NotOpen => "not_open",
             Self::NotAuthorized => "not_authorized",
+            Self::DebtorKeyRevoked => "debtor_key_revoked",
+            Self::CreditorKeyRevoked => "creditor_key_revoked",
         }
     }
 }

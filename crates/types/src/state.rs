@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Configuration, FIRST_RULE_VERSION, Header, HeaderProof, Height, Network, ProofError,
-    RuleVersion, wire,
+    RULE_VERSION_5, RuleVersion, wire,
 };
 
 /// The start of the state's leaf. A client of 0.1.0 reads it as a member's balances in its up to 256 currencies.
@@ -41,7 +41,7 @@ pub struct LedgerState {
 }
 
 /// What a header says about the state that only rule versions from 4 have.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RuleCommitment {
     /// The rules that executed the block.
     pub rule_version: RuleVersion,
@@ -52,6 +52,7 @@ pub struct RuleCommitment {
     /// The Merkle root of each account's [`AccountActivity`].
     pub activity_root: Digest,
     /// The digest of the [`BucketCounts`](crate::BucketCounts) of each account that is busy in this block.
+    /// Under rule version 4 it is empty, and not encoded.
     pub bucket_digests: Vec<(AccountId, Digest)>,
     /// The heights at which a reset has lowered ledger time, in ascending order.
     pub time_decrease_heights: Vec<Height>,
@@ -145,6 +146,44 @@ impl BorshDeserialize for LedgerState {
             (entry_count != flagged_count).then(|| RuleCommitment::deserialize_reader(reader));
         let rules = rules.transpose()?;
         Ok(Self { entry_count, batch_count, id_digest, configuration_digest, activity, rules })
+    }
+}
+
+impl BorshSerialize for RuleCommitment {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            rule_version,
+            digest,
+            accounts_root,
+            activity_root,
+            bucket_digests,
+            time_decrease_heights,
+            is_time_reset_pending,
+        } = self;
+        BorshSerialize::serialize(&(rule_version, digest, accounts_root, activity_root), writer)?;
+        BorshSerialize::serialize(&(time_decrease_heights, is_time_reset_pending), writer)?;
+        match *rule_version >= RULE_VERSION_5 {
+            true => BorshSerialize::serialize(bucket_digests, writer),
+            false => Ok(()),
+        }
+    }
+}
+
+impl BorshDeserialize for RuleCommitment {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let rule_version = RuleVersion::deserialize_reader(reader)?;
+        Ok(Self {
+            rule_version,
+            digest: BorshDeserialize::deserialize_reader(reader)?,
+            accounts_root: BorshDeserialize::deserialize_reader(reader)?,
+            activity_root: BorshDeserialize::deserialize_reader(reader)?,
+            time_decrease_heights: BorshDeserialize::deserialize_reader(reader)?,
+            is_time_reset_pending: BorshDeserialize::deserialize_reader(reader)?,
+            bucket_digests: match rule_version >= RULE_VERSION_5 {
+                true => BorshDeserialize::deserialize_reader(reader)?,
+                false => Vec::new(),
+            },
+        })
     }
 }
 

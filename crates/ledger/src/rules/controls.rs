@@ -9,7 +9,7 @@ use pelham_types::{
 
 use super::{
     BlockContext,
-    payment::{Check, EarlierDebits, require},
+    checks::{Check, EarlierDebits, require},
 };
 
 impl<Index> BlockContext<'_, Index> {
@@ -74,15 +74,6 @@ impl<Index> BlockContext<'_, Index> {
         Ok(())
     }
 
-    /// Checks the controls for which no payment waits: the freeze, and the limit for one payment.
-    #[inline]
-    pub(super) fn check_controls(&self, terms: &LinkLeg) -> Check {
-        let account = self.accounts.get_account(terms.debtor);
-        require(!account.is_frozen, Outcome::DebtorFrozen)?;
-        let limit = account.get_position(terms.currency).payment_limit;
-        require(terms.amount <= limit, Outcome::PaymentLimitExceeded)
-    }
-
     /// Checks the outflow and the bilateral limit. Open reservations count until they are posted.
     #[inline]
     pub(super) fn check_window_limits(&self, terms: &LinkLeg, earlier: EarlierDebits) -> Check {
@@ -93,7 +84,7 @@ impl<Index> BlockContext<'_, Index> {
         for creditor in [None, Some(terms.creditor)] {
             let Ok(index) = account.find_window_limit(terms.currency, creditor) else { continue };
             let (reserved, earlier) = match creditor {
-                None => (account.get_position(terms.currency).reserved, earlier.total),
+                None => (self.get_reserved_outflow(terms), earlier.total),
                 Some(_) => (self.open_payments.get_pair_reserved(terms), earlier.to_creditor),
             };
             let limit = &account.window_limits[index];
@@ -104,6 +95,30 @@ impl<Index> BlockContext<'_, Index> {
             )?;
         }
         Ok(())
+    }
+
+    /// Returns what the debtor of `terms` has reserved for other members. Rule version 4 also counts
+    /// its requests for defunding.
+    fn get_reserved_outflow(&self, terms: &LinkLeg) -> i64 {
+        let reserved =
+            self.accounts.get_account(terms.debtor).get_position(terms.currency).reserved;
+        if reserved == 0 || !self.has_version_5() {
+            return reserved;
+        }
+        reserved - self.open_payments.get_pair_reserved(&LinkLeg { creditor: OPERATOR, ..*terms })
+    }
+
+    /// Lets the flows that were counted before a decrease of ledger time age again.
+    pub(super) fn rebase_window_limits(&mut self) {
+        let (parent_time_ms, time_ms) = (self.parent_time_ms, self.time_ms);
+        for member in AccountId::iter_first(self.configuration.members.len()) {
+            let is_ahead = |limit: &WindowLimit| limit.is_ahead_of(time_ms);
+            if self.accounts.get_account(member).window_limits.iter().any(is_ahead) {
+                let limits = self.accounts.get_account_mut(member).window_limits.iter_mut();
+                (limits.filter(|limit| is_ahead(limit)))
+                    .for_each(|limit| limit.rebase_flows(parent_time_ms, time_ms));
+            }
+        }
     }
 
     /// Counts a `posting` of a payment between `parties`, unless that is funding or defunding.

@@ -18,7 +18,12 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
             self.prefetch_after(first);
             if let Kind::LinkedTransfer { link } = first.kind {
                 let later_legs = std::iter::from_fn(|| groups.next_if(|x| x[0].kind == first.kind));
-                let legs = Vec::from_iter([group].into_iter().chain(later_legs));
+                // Rule version 4 takes a second copy for more legs, and so fails the link.
+                let max_count =
+                    if self.has_version_5() { link.leg_count.into() } else { usize::MAX };
+                let legs = Vec::from_iter(
+                    [group].into_iter().chain(later_legs.take(max_count.saturating_sub(1))),
+                );
                 is_complete &= self.execute_linked_transfers(bundle, link, &legs)?;
             } else if !is_supported(first.kind) || self.has_stale_keys(bundle, first) {
                 is_complete = false;

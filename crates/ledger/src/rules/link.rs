@@ -1,13 +1,13 @@
 //! Links: transfers of one debtor that settle at once, and reservations of several that settle when
 //! the last arrives. Every leg is checked before any is posted.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use pelham_types::{AccountId, Bundle, Instruction, Kind, Link, LinkLeg, Outcome};
 
 use super::{
     BlockContext, Decision,
-    payment::{Check, EarlierDebits, require},
+    checks::{Check, CheckedPayment, EarlierDebits, Stage, require},
 };
 use crate::{
     IdClaim, TransferIndex,
@@ -33,7 +33,7 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
         } else if Link::new(&legs) != Some(link) || !self.are_ids_unused(bundle.debtor, groups)? {
             vec![Outcome::LinkedFailed; legs.len()]
         } else {
-            decide_legs(&legs, |earlier, terms| self.check_linked_transfer(earlier, terms))
+            decide_legs(&legs, |_, leg| self.check_payment(Stage::LinkedTransfer, leg))
         };
         for (group, outcome) in groups.iter().zip(outcomes) {
             self.execute_group(bundle.debtor, group, |_| outcome)?;
@@ -60,20 +60,6 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
 }
 
 impl<Index> BlockContext<'_, Index> {
-    fn check_linked_transfer(&self, earlier: &[LinkLeg], terms: &LinkLeg) -> Check {
-        self.check_member_payment(terms)?;
-        self.check_no_acceptance(terms.creditor)?;
-        let total = earlier.iter().filter(|leg| leg.currency == terms.currency);
-        let total = total.map(|leg| i128::from(leg.amount)).sum();
-        self.check_debit(terms, EarlierDebits { total, to_creditor: sum_credits(earlier, terms) })?;
-        self.check_leg_credit(earlier, terms)
-    }
-
-    fn check_leg_credit(&self, earlier: &[LinkLeg], terms: &LinkLeg) -> Check {
-        let amount = sum_credits(earlier, terms) + i128::from(terms.amount);
-        self.check_credit(terms.creditor, terms.currency, amount)
-    }
-
     /// Executes a [`Kind::LinkedReservation`].
     pub(super) fn reserve_leg(
         &mut self,
@@ -86,16 +72,16 @@ impl<Index> BlockContext<'_, Index> {
             return Err(Outcome::LinkedFailed);
         };
         let terms = LinkLeg::from_instruction(bundle.debtor, instruction);
-        let condition =
-            Condition::OtherLegs(RingPosition { link, leg_index, previous_debtor, next_debtor });
+        let position = RingPosition { link, leg_index, previous_debtor, next_debtor };
+        let condition = Condition::OtherLegs(position);
         // A second leg in the same position must not let its debtor cancel the first.
         require(
             self.open_payments.find_leg(link, leg_index, terms.debtor).is_none(),
             Outcome::LinkedFailed,
         )?;
         let first_entry = self.get_next_cursor();
-        if let Err(rejection) = self.open_leg(bundle, terms, deadline_ms, condition) {
-            let legs = self.take_other_legs(terms.debtor, condition);
+        if let Err(rejection) = self.open_leg(bundle, terms, deadline_ms, position) {
+            let legs = self.fail_link(terms.debtor, condition);
             self.end_legs(legs, Outcome::LinkedFailed);
             return Err(rejection);
         }
@@ -118,13 +104,15 @@ impl<Index> BlockContext<'_, Index> {
         bundle: &Bundle,
         terms: LinkLeg,
         deadline_ms: u64,
-        condition: Condition,
+        position: RingPosition,
     ) -> Check {
         require(!bundle.is_expired_at(self.time_ms), Outcome::Expired)?;
         self.check_deadline(bundle, deadline_ms)?;
-        self.check_member_payment(&terms)?;
-        self.check_debit(&terms, EarlierDebits::default())?;
-        self.open_payment(terms, deadline_ms, condition)
+        self.check_payment(Stage::LinkedReservation, CheckedPayment::new(&terms))?;
+        let has_failed = (self.get_version_5_state())
+            .is_some_and(|state| state.failed_legs.has_failed_link(terms.debtor, position));
+        require(!has_failed, Outcome::LinkedFailed)?;
+        self.open_payment(terms, deadline_ms, Condition::OtherLegs(position))
     }
 
     fn end_legs(&mut self, legs: Vec<OpenPayment>, outcome: Outcome) {
@@ -134,24 +122,49 @@ impl<Index> BlockContext<'_, Index> {
     /// Completes all `payments` of a link. A creditor that has a leg of its own has accepted the others.
     pub(super) fn settle_legs(&mut self, payments: &[OpenPayment]) {
         let legs = Vec::from_iter(payments.iter().map(|payment| payment.terms));
-        let outcomes = decide_legs(&legs, |earlier, terms| {
-            self.check_statuses(terms)?;
-            if legs.iter().all(|leg| leg.debtor != terms.creditor) {
-                self.check_no_acceptance(terms.creditor)?;
-            }
-            self.check_leg_credit(earlier, terms)
+        let outcomes = decide_legs(&legs, |index, leg| {
+            let has_creditor_leg = legs.iter().any(|other| other.debtor == leg.terms.creditor);
+            let first_entry = Some(payments[index].first_entry);
+            self.check_payment(
+                Stage::CompleteLink,
+                CheckedPayment { first_entry, has_creditor_leg, ..leg },
+            )
         });
         for (payment, outcome) in payments.iter().zip(outcomes) {
             self.complete_payment(payment, outcome, None);
         }
     }
 
-    /// Takes the result of [`Self::list_other_legs`] out of the table.
-    pub(super) fn take_other_legs(
+    /// Records that `debtor`'s payment with `condition` has failed, if it is a leg. Returns the legs that
+    /// fail with it, which it takes out of the table.
+    pub(super) fn fail_link(
         &mut self,
         debtor: AccountId,
         condition: Condition,
     ) -> Vec<OpenPayment> {
+        let (legs, time_ms) = (self.take_other_legs(debtor, condition), self.time_ms);
+        let others = legs.iter().map(|leg| (leg.terms.debtor, leg.condition));
+        for (debtor, condition) in others.chain([(debtor, condition)]) {
+            if let Condition::OtherLegs(position) = condition
+                && let Some(state) = self.get_version_5_state_mut()
+            {
+                Arc::make_mut(&mut state.failed_legs).insert_leg(debtor, position, time_ms);
+            }
+        }
+        legs
+    }
+
+    pub(super) fn trim_failed_legs(&mut self) {
+        let time_ms = self.time_ms;
+        if let Some(state) = self.get_version_5_state_mut()
+            && state.failed_legs.has_excess_legs(time_ms)
+        {
+            Arc::make_mut(&mut state.failed_legs).drop_excess_legs(time_ms);
+        }
+    }
+
+    /// Takes the result of [`Self::list_other_legs`] out of the table.
+    fn take_other_legs(&mut self, debtor: AccountId, condition: Condition) -> Vec<OpenPayment> {
         let legs = self.list_other_legs(debtor, condition);
         legs.iter().map(|leg| self.open_payments.take_payment(leg.first_entry)).collect()
     }
@@ -179,36 +192,35 @@ impl<Index> BlockContext<'_, Index> {
         (debtor, own): (AccountId, RingPosition),
         is_forward: bool,
     ) -> Option<(OpenPayment, RingPosition)> {
-        let get_named = |position: RingPosition, is_forward| match is_forward {
-            true => position.next_debtor,
-            false => position.previous_debtor,
-        };
-        let (count, index) = (u16::from(own.link.leg_count), u16::from(own.leg_index));
-        let index = (index + if is_forward { 1 } else { count - 1 }) % count;
-        let leg = self.open_payments.find_leg(own.link, index as u8, get_named(own, is_forward))?;
+        let (leg_index, neighbor) = own.get_neighbor(is_forward);
+        let leg = self.open_payments.find_leg(own.link, leg_index, neighbor)?;
         let Condition::OtherLegs(position) = leg.condition else { return None };
-        (get_named(position, !is_forward) == debtor).then_some((*leg, position))
+        (position.get_neighbor(!is_forward).1 == debtor).then_some((*leg, position))
     }
 }
 
-/// Returns each leg's outcome. `check_leg` gets the earlier legs and the one to check.
+/// Returns each leg's outcome. `check_leg` gets a leg's index, and that leg with the earlier ones' amounts.
 fn decide_legs(
     legs: &[LinkLeg],
-    check_leg: impl Fn(&[LinkLeg], &LinkLeg) -> Check,
+    check_leg: impl Fn(usize, CheckedPayment) -> Check,
 ) -> Vec<Outcome> {
-    let find_failure = |index| Some((index, check_leg(&legs[..index], &legs[index]).err()?));
-    let failure = (0..legs.len()).find_map(find_failure);
+    let find_failure = |(index, terms): (usize, &LinkLeg)| {
+        let mut earlier = EarlierDebits::default();
+        for leg in legs[..index].iter().filter(|leg| leg.currency == terms.currency) {
+            earlier.total += i128::from(leg.amount) * i128::from(leg.debtor == terms.debtor);
+            earlier.to_creditor +=
+                i128::from(leg.amount) * i128::from(leg.creditor == terms.creditor);
+        }
+        Some((
+            index,
+            check_leg(index, CheckedPayment { earlier, ..CheckedPayment::new(terms) }).err()?,
+        ))
+    };
+    let failure = legs.iter().enumerate().find_map(find_failure);
     let get_outcome = |index| match failure {
         None => Outcome::Settled,
         Some((failed_index, outcome)) if failed_index == index => outcome,
         Some(_) => Outcome::LinkedFailed,
     };
     (0..legs.len()).map(get_outcome).collect()
-}
-
-/// Returns the amount of those of `legs` that have the creditor and the currency of `terms`.
-fn sum_credits(legs: &[LinkLeg], terms: &LinkLeg) -> i128 {
-    let legs =
-        legs.iter().filter(|leg| (leg.creditor, leg.currency) == (terms.creditor, terms.currency));
-    legs.map(|leg| i128::from(leg.amount)).sum()
 }

@@ -2,8 +2,9 @@
 //!
 //! The ledger's own, *derived* entries follow those of the bundles, and take effect in their order:
 //! the reports of a day that has ended, the completions that the bundles have decided, expiries,
-//! offsetting, and balance alerts. So a completion's credit funds no instruction of its block.
+//! terminations, offsetting, and balance alerts. So a completion's credit funds no instruction of its block.
 
+mod checks;
 mod controls;
 mod day;
 mod group;
@@ -15,22 +16,24 @@ mod operation;
 mod payment;
 mod queue;
 mod reservation;
+mod rule_state;
+mod termination;
 mod time;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use pelham_crypto::hash_value;
 use pelham_types::{
-    AccountId, BlockId, BlockVersion, Bundle, Configuration, Digest, Entry, Height, Instruction,
-    Outcome, Posting, RULE_VERSION_5, RuleCommitment, RuleVersion,
+    AccountId, BlockId, BlockVersion, Bundle, Configuration, Digest, Entry, Instruction, Outcome,
+    Posting,
 };
 use prefetch_index::prefetch_index;
 
-use self::{day::BusinessDay, open_payment::Decision};
+use self::{open_payment::Decision, rule_state::Version5State};
 pub use self::{
     open_payment::MAX_BLOCK_EXPIRIES,
     queue::{MAX_OFFSETTING_STEPS, OFFSETTING_STEPS_PER_MS},
+    rule_state::RuleState,
+    termination::MAX_BLOCK_TERMINATIONS,
     time::LedgerClock,
 };
 use crate::{
@@ -42,25 +45,6 @@ use crate::{
 const PREFETCH_DISTANCE: usize = 6;
 const CACHE_LINE_BYTES: usize = 64;
 
-/// The state that only rule versions from 4 have, with the roots of their tables. Headers commit to
-/// all of it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RuleState {
-    /// The rules that executed the last block.
-    pub rule_version: RuleVersion,
-    /// The height of the first block of version 4.
-    pub first_height: Height,
-    /// The source of ledger time.
-    pub clock: LedgerClock,
-    /// `None` until the configuration has a cut-over.
-    day: Option<BusinessDay>,
-    /// The ledger time of the last offsetting run, and the pause that its steps have incurred.
-    last_offsetting: (u64, u64),
-    pub(crate) accounts_root: Digest,
-    pub(crate) open_payments_root: Digest,
-    pub(crate) bucket_digests: Vec<(AccountId, Digest)>,
-}
-
 /// One block, while it is executed.
 pub(crate) struct BlockContext<'a, Index> {
     pub network_id: Digest,
@@ -68,6 +52,9 @@ pub(crate) struct BlockContext<'a, Index> {
     /// [`BlockVersion::V4`] for every block from the first of that version.
     pub block_version: BlockVersion,
     pub time_ms: u64,
+    pub parent_time_ms: u64,
+    /// Whether this is the first block under rule version 5 or a later one.
+    pub is_version_5_start: bool,
     /// The sequence number of the block's first entry.
     pub first_sequence: u64,
     pub balances: &'a mut Balances,
@@ -91,34 +78,6 @@ pub(crate) struct BlockResults {
     pub incomplete_bundles: BTreeSet<usize>,
 }
 
-impl RuleState {
-    /// Returns the state before the first block of version 4, which has `first_height`.
-    pub(crate) fn new(first_height: Height, rule_version: RuleVersion) -> Self {
-        Self {
-            rule_version,
-            first_height,
-            clock: LedgerClock::default(),
-            day: None,
-            last_offsetting: (0, 0),
-            accounts_root: Digest::ZERO,
-            open_payments_root: Digest::ZERO,
-            bucket_digests: Vec::new(),
-        }
-    }
-
-    pub(crate) fn compute_commitment(&self, activity_root: Digest) -> RuleCommitment {
-        RuleCommitment {
-            rule_version: self.rule_version,
-            digest: hash_value("pelham/rule-state", self),
-            accounts_root: self.accounts_root,
-            activity_root,
-            bucket_digests: self.bucket_digests.clone(),
-            time_decrease_heights: self.clock.get_decrease_heights().to_vec(),
-            is_time_reset_pending: self.clock.is_reset_pending(),
-        }
-    }
-}
-
 impl<Index: TransferIndex> BlockContext<'_, Index> {
     /// Executes the whole block.
     pub fn execute_bundles<'b>(
@@ -126,6 +85,12 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
         bundles: impl Iterator<Item = &'b Bundle>,
     ) -> Result<BlockResults, Index::Error> {
         self.extend_accounts();
+        if self.is_version_5_start {
+            self.add_version_4_terminations();
+        }
+        if self.is_version_5_start || (self.has_version_5() && self.time_ms < self.parent_time_ms) {
+            self.rebase_window_limits();
+        }
         let day_reports = self.advance_day();
         let mut bundles = bundles.enumerate().peekable();
         while let Some((bundle_index, bundle)) = bundles.next() {
@@ -138,8 +103,13 @@ impl<Index: TransferIndex> BlockContext<'_, Index> {
             self.results.entries.extend(day_reports);
             self.complete_decisions();
             self.expire_payments();
+            self.terminate_payments();
+            self.trim_failed_legs();
             self.offset_queues();
             self.report_low_balances();
+            if self.get_terminations().is_some() {
+                self.open_payments.pending_work_ms = Some(self.time_ms);
+            }
         }
         Ok(self.results)
     }
@@ -183,9 +153,18 @@ impl<Index> BlockContext<'_, Index> {
     /// Returns whether rule version 5 or a later one executes this block. The block that activates a
     /// version keeps its parent's rules, although its configuration has the new one.
     #[inline]
-    #[allow(dead_code, reason = "version 5 has no rule of its own yet")]
     fn has_version_5(&self) -> bool {
-        self.rule_state.as_ref().is_some_and(|state| state.rule_version >= RULE_VERSION_5)
+        self.get_version_5_state().is_some()
+    }
+
+    #[inline]
+    fn get_version_5_state(&self) -> Option<&Version5State> {
+        self.rule_state.as_ref().filter(|state| state.has_version_5()).map(|state| &state.version_5)
+    }
+
+    fn get_version_5_state_mut(&mut self) -> Option<&mut Version5State> {
+        let state = self.rule_state.as_mut().filter(|state| state.has_version_5())?;
+        Some(&mut state.version_5)
     }
 
     /// Returns the claim of `instruction`, if that is the next one.

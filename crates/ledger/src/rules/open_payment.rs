@@ -6,13 +6,13 @@
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use pelham_types::{
-    Bundle, Entry, Instruction, Kind, LinkLeg, MAX_OPEN_DURATION_MS, Outcome, ReasonCode,
-    client_protocol::Cursor,
+    AccountId, Bundle, Entry, Instruction, Kind, LinkLeg, MAX_OPEN_DURATION_MS, Outcome,
+    ReasonCode, client_protocol::Cursor,
 };
 
 use super::{
     BlockContext,
-    payment::{Check, require},
+    checks::{Check, require},
 };
 use crate::state::{Condition, OpenPayment};
 
@@ -78,28 +78,61 @@ impl<Index> BlockContext<'_, Index> {
         }
     }
 
-    /// Ends the payments whose deadlines have passed, in ledger order.
+    /// Ends the payments whose deadlines have passed.
+    pub(super) fn expire_payments(&mut self) {
+        let debtors = self.open_payments.sweep_pages(self.time_ms);
+        let payments = match self.has_version_5() {
+            true => self.take_overdue_by_debtor(debtors),
+            false => self.take_overdue_by_deadline(debtors),
+        };
+        self.results.entries.reserve_exact(payments.len());
+        payments.iter().for_each(|payment| self.complete_payment(payment, Outcome::Expired, None));
+    }
+
+    /// Returns overdue payments of `debtors` in ledger order.
     ///
     /// Debtors share the budget equally: the one that has used the least of it gives its earliest
     /// deadline next, and is charged for all legs of a link. So no debtor's backlog delays another's.
-    pub(super) fn expire_payments(&mut self) {
-        let debtors = self.open_payments.sweep_pages(self.time_ms);
+    fn take_overdue_by_debtor(&mut self, debtors: Vec<AccountId>) -> Vec<OpenPayment> {
         let mut usages = BinaryHeap::from_iter(debtors.into_iter().map(|x| Reverse((0, x))));
         let mut payments = Vec::new();
         while payments.len() < MAX_BLOCK_EXPIRIES
             && let Some(Reverse((used_count, debtor))) = usages.pop()
         {
-            if let Some(first_entry) = self.open_payments.find_overdue_payment(debtor, self.time_ms)
+            if let Some((_, first_entry)) =
+                self.open_payments.find_overdue_payment(debtor, self.time_ms)
             {
                 let payment = self.open_payments.take_payment(first_entry);
-                let other_legs = self.take_other_legs(debtor, payment.condition);
+                let other_legs = self.fail_link(debtor, payment.condition);
                 usages.push(Reverse((used_count + 1 + other_legs.len(), debtor)));
                 payments.extend(other_legs.into_iter().chain([payment]));
             }
         }
         payments.sort_by_cached_key(|payment| payment.first_entry);
-        self.results.entries.reserve_exact(payments.len());
-        payments.iter().for_each(|payment| self.complete_payment(payment, Outcome::Expired, None));
+        payments
+    }
+
+    /// The order of rule version 4: the earliest deadline first, with its link's legs in ledger order.
+    fn take_overdue_by_deadline(&mut self, debtors: Vec<AccountId>) -> Vec<OpenPayment> {
+        let find_key = |context: &Self, debtor| {
+            let key = context.open_payments.find_overdue_payment(debtor, context.time_ms)?;
+            Some(Reverse((key, debtor)))
+        };
+        let mut keys = BinaryHeap::from_iter(debtors.into_iter().filter_map(|x| find_key(self, x)));
+        let mut payments = Vec::new();
+        while payments.len() < MAX_BLOCK_EXPIRIES
+            && let Some(Reverse(((_, first_entry), debtor))) = keys.pop()
+        {
+            // Another debtor's leg may have taken it.
+            if let Some(payment) = self.open_payments.take_payment_if(first_entry, |_| true) {
+                let start = payments.len();
+                payments.extend(self.fail_link(debtor, payment.condition));
+                payments.push(payment);
+                payments[start..].sort_by_key(|payment| payment.first_entry);
+            }
+            keys.extend(find_key(self, debtor));
+        }
+        payments
     }
 
     /// Writes the final entry of a `payment` that was taken out of the table.

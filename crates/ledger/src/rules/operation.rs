@@ -25,6 +25,7 @@ impl<Index> BlockContext<'_, Index> {
         };
         *self.configuration = Arc::new(next);
         self.extend_accounts();
+        self.add_operation_terminations(operation);
         match (&mut self.rule_state, operation) {
             (Some(state), Operation::ResetLedgerTime) => state.clock.reset_time(self.block.round),
             // An index may have a new validator, and f and k may be lower.

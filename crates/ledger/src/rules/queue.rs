@@ -11,7 +11,10 @@ use pelham_types::{
     AccountId, Bundle, CurrencyCode, Instruction, LinkLeg, Outcome, client_protocol::Cursor,
 };
 
-use super::{BlockContext, payment::EarlierDebits};
+use super::{
+    BlockContext,
+    checks::{CheckedPayment, EarlierDebits, Stage},
+};
 use crate::state::{Condition, OpenPayment, QueueId};
 
 /// The most payments that one run considers, unless there are more queues. Queues share them
@@ -19,12 +22,16 @@ use crate::state::{Condition, OpenPayment, QueueId};
 pub const MAX_OFFSETTING_STEPS: u64 = 1 << 16;
 /// A run is followed by 1 ms of ledger time without one, for each this many of its steps.
 pub const OFFSETTING_STEPS_PER_MS: u64 = 128;
+/// How often one run holds back the payments to balances that would overflow, and starts again.
+const MAX_OVERFLOW_PASSES: usize = 8;
 
 /// The payments of one queue that a run may still settle.
 struct Prefix {
     id: QueueId,
     payments: Vec<Candidate>,
-    /// The available balance above the floor, if all prefixes settle.
+    /// The available balance above the floor.
+    funds: i128,
+    /// The same, if all prefixes settle.
     surplus: i128,
 }
 
@@ -47,8 +54,7 @@ impl<Index> BlockContext<'_, Index> {
     ) -> Result<Outcome, Outcome> {
         let terms = LinkLeg::from_instruction(bundle.debtor, instruction);
         self.check_deadline(bundle, deadline_ms)?;
-        self.check_member_payment(&terms)?;
-        self.check_no_acceptance(terms.creditor)?;
+        self.check_payment(Stage::QueuedTransfer, CheckedPayment::new(&terms))?;
         let head = self.open_payments.iter_queue((terms.debtor, terms.currency)).next();
         let is_first = head.is_none_or(|head| {
             is_urgent && head.condition == Condition::Funds { is_urgent: false }
@@ -62,11 +68,24 @@ impl<Index> BlockContext<'_, Index> {
 
     /// Runs offsetting, unless the pause after the last run lasts.
     pub(super) fn offset_queues(&mut self) {
-        let Some(state) = &mut self.rule_state else { return };
-        let (last_ms, pause_ms) = state.last_offsetting;
-        if self.time_ms.checked_sub(last_ms).is_some_and(|elapsed_ms| elapsed_ms < pause_ms) {
-            return;
+        let get_pause_ms = |context: &Self| {
+            let (last_ms, pause_ms) = context.rule_state.as_ref()?.last_offsetting;
+            (pause_ms > 0).then_some(last_ms..last_ms.saturating_add(pause_ms))
+        };
+        let mut entry_count = 0;
+        if !get_pause_ms(self).is_some_and(|pause_ms| pause_ms.contains(&self.time_ms)) {
+            entry_count = self.results.entries.len();
+            self.open_payments.pending_work_ms = None;
+            self.run_offsetting();
         }
+        // No run has considered these entries, and the next one must not wait for idle rounds.
+        if self.results.entries.len() > entry_count {
+            self.open_payments.pending_work_ms = get_pause_ms(self).map(|pause_ms| pause_ms.end);
+        }
+    }
+
+    fn run_offsetting(&mut self) {
+        let Some(state) = &mut self.rule_state else { return };
         let get_length = |(debtor, currency)| {
             self.accounts.get_account(debtor).get_position(currency).queued_count
         };
@@ -87,9 +106,8 @@ impl<Index> BlockContext<'_, Index> {
         }
         let select_prefix = |id: QueueId| self.select_prefix(id, depth, &queue_indexes[&id.1]);
         let mut prefixes = Vec::from_iter(ids.into_iter().map(select_prefix));
-        shorten_prefixes(&mut prefixes);
-        let overflowing = self.find_overflowing_currencies(&prefixes);
-        for prefix in prefixes.iter().filter(|prefix| !overflowing.contains(&prefix.id.1)) {
+        let held_currencies = self.select_payments(&mut prefixes);
+        for prefix in prefixes.iter().filter(|prefix| !held_currencies.contains(&prefix.id.1)) {
             for payment in &prefix.payments {
                 self.end_queued_payment(payment.first_entry, Outcome::Settled);
             }
@@ -97,54 +115,71 @@ impl<Index> BlockContext<'_, Index> {
     }
 
     /// Returns the first `depth` payments of queue `id`, up to one that has expired or that the
-    /// debtor's controls hold back. Ends those that a suspension or a removal forbids.
+    /// debtor's controls hold back. Ends those of the `depth` that may never settle.
     fn select_prefix(&mut self, id: QueueId, depth: u64, queue_indexes: &[Option<u32>]) -> Prefix {
         let account = self.accounts.get_account(id.0);
         let position = account.get_position(id.1);
         let mut payments = Vec::with_capacity(depth.min(position.queued_count.into()) as usize);
         let (mut forbidden, mut total, mut pair_totals) = (Vec::new(), 0, BTreeMap::new());
+        let mut is_held = false;
         for OpenPayment { first_entry, terms, deadline_ms, .. } in
             self.open_payments.iter_queue(id).take(depth as usize)
         {
             let LinkLeg { creditor, amount, .. } = terms;
-            if deadline_ms < self.time_ms {
+            let payment = CheckedPayment::from_open(&terms, first_entry);
+            if is_held && !self.has_version_5() {
                 break;
-            }
-            if let Err(outcome) = self.check_statuses(&terms) {
+            } else if deadline_ms < self.time_ms {
+                is_held = true;
+            } else if let Err(outcome) = self.check_payment(Stage::QueueEnd, payment) {
                 forbidden.push((first_entry, outcome));
-                continue;
-            }
-            if account.is_frozen || amount > position.payment_limit {
-                break;
-            }
-            if !account.window_limits.is_empty() {
-                let to_creditor: &mut i128 = pair_totals.entry(creditor).or_default();
-                if self
-                    .check_window_limits(&terms, EarlierDebits { total, to_creditor: *to_creditor })
-                    .is_err()
-                {
-                    break;
+            } else if !is_held {
+                let mut earlier = EarlierDebits { total, to_creditor: 0 };
+                if !account.window_limits.is_empty() {
+                    let to_creditor: &mut i128 = pair_totals.entry(creditor).or_default();
+                    earlier.to_creditor = *to_creditor;
+                    *to_creditor += i128::from(amount);
                 }
-                *to_creditor += i128::from(amount);
+                total += i128::from(amount);
+                is_held = self
+                    .check_payment(Stage::QueueHold, CheckedPayment { earlier, ..payment })
+                    .is_err();
+                let creditor_index = queue_indexes[usize::from(creditor)];
+                payments.extend((!is_held).then_some(Candidate {
+                    first_entry,
+                    amount,
+                    creditor,
+                    creditor_index,
+                }));
             }
-            total += i128::from(amount);
-            payments.push(Candidate {
-                first_entry,
-                amount,
-                creditor,
-                creditor_index: queue_indexes[usize::from(creditor)],
-            });
         }
         for (first_entry, outcome) in forbidden {
             self.end_queued_payment(first_entry, outcome);
         }
-        let surplus =
-            i128::from(self.get_available(id.0, id.1)) - i128::from(position.balance_floor) - total;
-        Prefix { id, payments, surplus }
+        let funds = i128::from(self.get_available(id.0, id.1)) - i128::from(position.balance_floor);
+        Prefix { id, payments, funds, surplus: 0 }
     }
 
-    /// Returns the currencies in which `prefixes` would overflow a balance. Those wait.
-    fn find_overflowing_currencies(&self, prefixes: &[Prefix]) -> BTreeSet<CurrencyCode> {
+    /// Shortens `prefixes` until they can settle together, and returns the currencies in which a balance
+    /// would still overflow. Those wait. Rule version 4 holds back no single payment for that.
+    fn select_payments(&self, prefixes: &mut [Prefix]) -> BTreeSet<CurrencyCode> {
+        let mut remaining_passes = if self.has_version_5() { MAX_OVERFLOW_PASSES } else { 0 };
+        loop {
+            shorten_prefixes(prefixes);
+            let overflowing = self.find_overflowing_balances(prefixes);
+            if overflowing.is_empty() || remaining_passes == 0 {
+                return overflowing.into_iter().map(|(_, currency)| currency).collect();
+            }
+            remaining_passes -= 1;
+            for Prefix { id, payments, .. } in prefixes.iter_mut() {
+                let index = payments.iter().position(|x| overflowing.contains(&(x.creditor, id.1)));
+                payments.truncate(index.unwrap_or(usize::MAX));
+            }
+        }
+    }
+
+    /// Returns the accounts and currencies whose balances `prefixes` would overflow.
+    fn find_overflowing_balances(&self, prefixes: &[Prefix]) -> BTreeSet<QueueId> {
         let mut net_credits = BTreeMap::<QueueId, i128>::new();
         for Prefix { id, payments, .. } in prefixes {
             for &Candidate { amount, creditor, .. } in payments {
@@ -152,10 +187,9 @@ impl<Index> BlockContext<'_, Index> {
                 *net_credits.entry((creditor, id.1)).or_default() += i128::from(amount);
             }
         }
-        net_credits.retain(|&(account, currency), amount| {
-            self.check_credit(account, currency, *amount).is_err()
-        });
-        net_credits.into_keys().map(|(_, currency)| currency).collect()
+        net_credits
+            .retain(|&(account, currency), amount| !self.can_credit(account, currency, *amount));
+        net_credits.into_keys().collect()
     }
 
     fn end_queued_payment(&mut self, first_entry: Cursor, outcome: Outcome) {
@@ -180,9 +214,11 @@ fn compute_depth(mut lengths: Vec<u64>) -> u64 {
 
 /// Drops payments until no debtor with one has a negative surplus. Each is dropped at most once.
 fn shorten_prefixes(prefixes: &mut [Prefix]) {
+    prefixes.iter_mut().for_each(|prefix| prefix.surplus = prefix.funds);
     for index in 0..prefixes.len() {
         let payments = std::mem::take(&mut prefixes[index].payments);
         for &Candidate { amount, creditor_index, .. } in &payments {
+            prefixes[index].surplus -= i128::from(amount);
             if let Some(creditor_index) = creditor_index {
                 prefixes[creditor_index as usize].surplus += i128::from(amount);
             }

@@ -6,7 +6,7 @@ use pelham_types::{
 
 use super::{
     BlockContext, Decision,
-    payment::{Check, EarlierDebits, require},
+    checks::{CheckedPayment, Stage},
 };
 use crate::state::{Condition, OpenPayment};
 
@@ -15,11 +15,6 @@ impl<Index> BlockContext<'_, Index> {
     #[inline]
     pub(super) fn get_acceptance_timeout_ms(&self, creditor: AccountId) -> Option<u32> {
         self.accounts.get_account(creditor).acceptance_timeout_ms
-    }
-
-    /// Checks that `creditor` can be paid without its answer.
-    pub(super) fn check_no_acceptance(&self, creditor: AccountId) -> Check {
-        require(self.get_acceptance_timeout_ms(creditor).is_none(), Outcome::AcceptanceRequired)
     }
 
     /// Reserves a transfer whose creditor accepts each payment within `timeout_ms`.
@@ -43,25 +38,11 @@ impl<Index> BlockContext<'_, Index> {
         let terms = LinkLeg::from_instruction(bundle.debtor, instruction);
         self.check_deadline(bundle, deadline_ms)?;
         if terms.creditor == OPERATOR && terms.debtor != OPERATOR {
-            self.check_liquidity_request(&terms)?;
+            self.check_payment(Stage::LiquidityRequest, CheckedPayment::new(&terms))?;
         } else {
-            self.check_member_payment(&terms)?;
-            let is_signed_off = self.accounts.get_account(terms.creditor).is_signed_off;
-            require(!is_signed_off, Outcome::CreditorSignedOff)?;
-            self.check_debit(&terms, EarlierDebits::default())?;
+            self.check_payment(Stage::Reservation, CheckedPayment::new(&terms))?;
         }
         self.open_payment(terms, deadline_ms, Condition::Answer).map(|()| Outcome::Reserved)
-    }
-
-    /// Defunding pays the member's own account elsewhere, so limits do not apply to it.
-    fn check_liquidity_request(
-        &self,
-        &LinkLeg { debtor, currency, amount, .. }: &LinkLeg,
-    ) -> Check {
-        require(self.balances.has_currency(currency), Outcome::UnknownCurrency)?;
-        require(amount != 0 && amount != i64::MIN, Outcome::InvalidAmount)?;
-        require(amount < 0 || !self.accounts.get_account(debtor).is_frozen, Outcome::DebtorFrozen)?;
-        require(amount <= self.get_available(debtor, currency), Outcome::InsufficientFunds)
     }
 
     /// Executes an acceptance, a rejection or a cancellation.
@@ -103,13 +84,12 @@ impl<Index> BlockContext<'_, Index> {
         Ok(Outcome::Recorded)
     }
 
-    /// Completes an accepted `payment`. The debtor's controls no longer apply, or it could cancel.
+    /// Completes an accepted `payment`.
     pub(super) fn settle_reservation(&mut self, payment: OpenPayment) {
-        let LinkLeg { debtor, creditor, currency, amount, .. } = payment.terms;
-        let result = match creditor {
-            OPERATOR => self.check_credit(debtor, currency, -i128::from(amount)),
-            _ => (self.check_statuses(&payment.terms))
-                .and_then(|()| self.check_credit(creditor, currency, amount.into())),
+        let checked = CheckedPayment::from_open(&payment.terms, payment.first_entry);
+        let result = match payment.terms.creditor {
+            OPERATOR => self.check_payment(Stage::AcceptedRequest, checked),
+            _ => self.check_payment(Stage::AcceptedReservation, checked),
         };
         self.complete_payment(&payment, result.err().unwrap_or(Outcome::Settled), None);
     }

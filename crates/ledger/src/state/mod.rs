@@ -4,6 +4,7 @@
 mod accounts;
 mod accumulator;
 mod balances;
+mod failed_legs;
 mod open_payments;
 mod shared;
 mod sorted_map;
@@ -11,6 +12,7 @@ mod table;
 
 pub(crate) use self::{
     accounts::AccountTable,
+    failed_legs::FailedLegs,
     open_payments::{Condition, OpenPayment, OpenPayments, Page, QueueId, RingPosition},
     shared::Shared,
     table::{MerkleTable, TableBuilder, TableOutline},

@@ -70,6 +70,19 @@ pub(crate) struct OpenPayments {
     legs: SortedMap<(Digest, u8, u8, AccountId), Cursor>,
     /// The number of payments and their reserved amount, by [`get_pair_key`].
     pair_totals: SortedMap<u64, (u32, i64)>,
+    /// The ledger time from which a block has work besides expiries. It is a hint, and decides no outcome.
+    pub pending_work_ms: Option<u64>,
+}
+
+impl RingPosition {
+    /// Returns the index and the debtor of the next leg, or else of the previous one.
+    pub fn get_neighbor(&self, is_forward: bool) -> (u8, AccountId) {
+        let (count, index) = (u16::from(self.link.leg_count), u16::from(self.leg_index));
+        match is_forward {
+            true => (((index + 1) % count) as u8, self.next_debtor),
+            false => (((index + count - 1) % count) as u8, self.previous_debtor),
+        }
+    }
 }
 
 impl OpenPayment {
@@ -106,6 +119,13 @@ impl OpenPayments {
 
     pub fn iter_payments(&self) -> impl Iterator<Item = &OpenPayment> {
         self.pages.iter_cells().flat_map(|page| &page.payments)
+    }
+
+    /// Iterates over the payments whose first entries are at or after `start`, in ledger order.
+    pub fn iter_payments_from(&self, start: Cursor) -> impl Iterator<Item = &OpenPayment> {
+        let page_start = self.page_rows.find_last_up_to(&start).map_or(start, |(start, _)| *start);
+        let pages = self.page_rows.iter_from(page_start).map(|(_, (row, _))| self.get_page(*row));
+        pages.flat_map(|page| &page.payments).skip_while(move |x| x.first_entry < start)
     }
 
     /// Hashes the changed pages, and returns the root of all.
@@ -190,6 +210,11 @@ impl OpenPayments {
         self.iter_first_overdue().map(|(_, deadline_ms, _)| deadline_ms).chain(bound_ms).min()
     }
 
+    /// Returns a lower bound on the ledger time at which a block without bundles changes a payment.
+    pub fn get_next_event_ms(&self) -> Option<u64> {
+        self.get_deadline_bound_ms().into_iter().chain(self.pending_work_ms).min()
+    }
+
     /// Indexes the payments whose deadlines are before `time_ms`, and returns their debtors.
     pub fn sweep_pages(&mut self, time_ms: u64) -> Vec<AccountId> {
         let mut keys = Vec::new();
@@ -213,11 +238,11 @@ impl OpenPayments {
         firsts.map(|(debtor, ..)| debtor).collect()
     }
 
-    /// Returns the first entry of `debtor`'s payment with the earliest deadline, if that is before
-    /// `time_ms`, which [`Self::sweep_pages`] has been given.
-    pub fn find_overdue_payment(&self, debtor: AccountId, time_ms: u64) -> Option<Cursor> {
+    /// Returns the earliest deadline of `debtor`'s payments and its first entry, if that deadline is
+    /// before `time_ms`, which [`Self::sweep_pages`] has been given.
+    pub fn find_overdue_payment(&self, debtor: AccountId, time_ms: u64) -> Option<(u64, Cursor)> {
         let (key, ()) = self.overdue.iter_from((debtor, 0, Cursor::default())).next()?;
-        (key.0 == debtor && key.1 < time_ms).then_some(key.2)
+        (key.0 == debtor && key.1 < time_ms).then_some((key.1, key.2))
     }
 
     /// Iterates over the first key of each debtor in `overdue`.

@@ -4,64 +4,16 @@ use std::collections::BTreeMap;
 
 use pelham_ledger::{MAX_BLOCK_EXPIRIES, MAX_OFFSETTING_STEPS, OFFSETTING_STEPS_PER_MS};
 use pelham_types::{
-    AccountId, AccountStatus, Authority, Bundle, Control, Entry, Instruction, Kind, OPERATOR,
-    Operation, Outcome, TransferId, client_protocol::Cursor,
+    AccountId, AccountStatus, Control, Instruction, Kind, OPERATOR, Operation, Outcome, TransferId,
+    client_protocol::Cursor,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{EUR, Fixture, MEMBER_COUNT, NETWORK, build_bundle};
-
-const START_MS: u64 = 1_000_000;
-const QUEUED: Kind = Kind::QueuedTransfer { deadline_ms: START_MS + 86_400_000, is_urgent: false };
-const RESERVED: Kind = Kind::Reservation { deadline_ms: START_MS + 10_000 };
-
-/// A ledger whose payments get consecutive ids.
-struct Banks {
-    fixture: Fixture,
-    time_ms: u64,
-    bundles: Vec<Bundle>,
-    last_id: u128,
-}
-
-impl Banks {
-    fn new() -> Self {
-        Self { fixture: Fixture::new(), time_ms: START_MS, bundles: Vec::new(), last_id: 0 }
-    }
-
-    fn add_instruction(&mut self, debtor: u16, instruction: Instruction) {
-        self.last_id += 1;
-        let instructions =
-            vec![Instruction { id: TransferId::from_u128(self.last_id), ..instruction }];
-        let template = build_bundle(0, AccountId(debtor), OPERATOR, 0);
-        self.bundles.push(Bundle { expires_at_ms: u64::MAX, instructions, ..template });
-    }
-
-    fn add_payment(&mut self, kind: Kind, debtor: u16, creditor: u16, amount: i64) {
-        let payment = Instruction::new(TransferId::nil(), AccountId(creditor), EUR, amount, &[]);
-        self.add_instruction(debtor, Instruction { kind, ..payment });
-    }
-
-    /// Executes the added instructions after `elapsed_ms`.
-    fn execute_block(&mut self, elapsed_ms: u64) -> Vec<Entry> {
-        self.time_ms += elapsed_ms;
-        self.fixture.execute_block(self.time_ms, &std::mem::take(&mut self.bundles)).entries
-    }
-
-    /// Makes `debtor` send payments of `kind` to each other bank in turn, until all are refused.
-    fn fill_cap(&mut self, kind: Kind, debtor: u16, amount: i64) {
-        for index in 0..140_000 {
-            let creditor = (debtor + 1 + (index % 11) as u16) % MEMBER_COUNT;
-            self.add_payment(kind, debtor, creditor, amount);
-        }
-        let entries = self.execute_block(0);
-        assert!(count_outcome(&entries, Outcome::TooManyOpenPayments) > 11);
-    }
-}
-
-fn count_outcome(entries: &[Entry], outcome: Outcome) -> usize {
-    entries.iter().filter(|entry| entry.outcome == outcome).count()
-}
+use crate::{
+    EUR, MEMBER_COUNT,
+    banks::{Banks, QUEUED, RESERVED, START_MS, count_outcome, list_outcomes},
+};
 
 #[test]
 fn cycles_clear_within_one_pause_although_two_banks_fill_their_queues() {
@@ -202,22 +154,77 @@ fn removal_waits_for_a_members_own_payments_and_ends_those_to_it() {
     banks.add_payment(QUEUED, 1, 2, 10);
     banks.execute_block(0);
     for member in [1, 2].map(AccountId) {
-        let operation = Operation::SetStatus { member, status: AccountStatus::Removed };
-        banks.add_instruction(OPERATOR.0, operation.to_instruction(TransferId::nil()));
-        let authority = Authority {
-            key: NETWORK.genesis.operator_key,
-            approvals: Vec::new(),
-            operation: Some(operation),
-        };
-        banks.bundles.last_mut().unwrap().authority = Some(authority.into());
+        banks.add_operation(Operation::SetStatus { member, status: AccountStatus::Removed });
     }
-    let outcomes = Vec::from_iter(
-        [0, 10_001].into_iter().flat_map(|ms| banks.execute_block(ms)).map(|x| x.outcome),
-    );
     assert_eq!(
-        outcomes,
-        [Outcome::InvalidOperation, Outcome::Applied, Outcome::CreditorRemoved, Outcome::Expired]
+        list_outcomes(&banks.execute_block(0)),
+        [
+            Outcome::InvalidOperation,
+            Outcome::Applied,
+            Outcome::CreditorRemoved,
+            Outcome::CreditorRemoved
+        ]
     );
+}
+
+#[test]
+fn skipped_run_reports_the_end_of_the_pause_and_an_idle_block_does_not() {
+    let mut banks = Banks::new();
+    (0..10 * OFFSETTING_STEPS_PER_MS).for_each(|_| banks.add_payment(QUEUED, 3, 2, 1));
+    let execute_block = |banks: &mut Banks, elapsed_ms| {
+        let settled_count = count_outcome(&banks.execute_block(elapsed_ms), Outcome::Settled);
+        let next_ms = banks.fixture.ledger.get_time().next_deadline_ms.unwrap() - START_MS;
+        (settled_count, next_ms)
+    };
+    execute_block(&mut banks, 0);
+    assert_eq!(execute_block(&mut banks, 1), (0, 86_400_000));
+    [(0, 1), (1, 0)].into_iter().for_each(|(x, y)| banks.add_payment(QUEUED, x, y, 5));
+    for (elapsed_ms, expected) in [(1, (0, 10)), (1, (0, 10)), (7, (2, 20)), (10, (0, 86_400_000))]
+    {
+        assert_eq!(execute_block(&mut banks, elapsed_ms), expected);
+    }
+}
+
+#[test]
+fn overflow_holds_back_only_the_payments_to_the_full_account() {
+    for (rule_version, expected) in [(4, vec![]), (5, vec![2, 3])] {
+        let mut banks = Banks::with_rule_version(rule_version);
+        banks.add_funding(0, 10);
+        banks.add_funding(1, i64::MAX);
+        [(0, 1), (2, 3), (3, 2)].into_iter().for_each(|(x, y)| banks.add_payment(QUEUED, x, y, 5));
+        let entries = banks.execute_block(0);
+        let debtors = entries.iter().filter(|entry| entry.is_derived()).map(|x| x.debtor.0);
+        assert_eq!(Vec::from_iter(debtors), expected, "rule version {rule_version}");
+    }
+}
+
+#[test]
+fn flow_ages_after_a_time_reset() {
+    for rule_version in [4, 5] {
+        let mut banks = Banks::with_rule_version(rule_version);
+        let pay_after = |banks: &mut Banks, elapsed_ms| {
+            banks.add_payment(Kind::Transfer, 0, 1, 100);
+            banks.execute_block(elapsed_ms)[0].outcome
+        };
+        banks.add_funding(0, 1000);
+        let control = Control::OutflowLimit { window_ms: 1000 };
+        banks
+            .add_instruction(0, Instruction::new_limit(TransferId::nil(), control, None, EUR, 100));
+        banks.execute_block(86_400_000);
+        assert_eq!(pay_after(&mut banks, 0), Outcome::Settled);
+        banks.add_operation(Operation::ResetLedgerTime);
+        banks.execute_block(0);
+        banks.time_ms = START_MS;
+        (0..2).for_each(|_| _ = banks.execute_block(0));
+        assert_eq!(banks.fixture.ledger.get_time().time_ms, START_MS);
+        if rule_version == 4 {
+            assert_eq!(pay_after(&mut banks, 20_000), Outcome::LimitExceeded);
+            banks.activate_version_5();
+            (0..2).for_each(|_| _ = banks.execute_block(0));
+        }
+        assert_eq!(pay_after(&mut banks, 1000), Outcome::LimitExceeded);
+        assert_eq!(pay_after(&mut banks, 125), Outcome::Settled);
+    }
 }
 
 #[test]

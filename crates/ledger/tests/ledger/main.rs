@@ -2,8 +2,13 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod banks;
 mod budgets;
+mod checks;
 mod execution;
+mod links;
+mod terminations;
+mod version_4;
 
 use std::sync::LazyLock;
 
@@ -19,11 +24,13 @@ use rand::SeedableRng;
 const EUR: CurrencyCode = CurrencyCode(*b"EUR");
 const MEMBER_COUNT: u16 = 12;
 
-static NETWORK: LazyLock<Network> = LazyLock::new(|| {
+static NETWORK: LazyLock<Network> =
+    LazyLock::new(|| Network::new(generate_network().genesis).unwrap());
+
+fn generate_network() -> DevelopmentNetwork {
     let bounds = FaultBounds::from_validator_count(MEMBER_COUNT.into()).unwrap();
-    let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
-    Network::new(DevelopmentNetwork::generate(bounds, rng).genesis).unwrap()
-});
+    DevelopmentNetwork::generate(bounds, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1))
+}
 
 struct Fixture {
     ledger: Ledger,

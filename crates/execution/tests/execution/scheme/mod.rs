@@ -25,12 +25,12 @@ use crate::{OWN_INDEX, execute_chain};
 const MEMBER_COUNT: u16 = 140;
 const CURRENCIES: [CurrencyCode; 2] = [CurrencyCode(*b"EUR"), CurrencyCode(*b"USD")];
 const DAY_MS: u64 = 86_400_000;
-const SEED_COUNT: u64 = 12;
+const SEED_COUNT: u64 = 18;
 const BLOCK_COUNT: usize = 300;
 
 /// Returns the first height at which the ledger differs from the model, and the model's entries.
 fn find_difference(workload: &Workload, omitted_rule: Option<Rule>) -> Option<(u64, Vec<Entry>)> {
-    let mut model = Model::new(omitted_rule);
+    let mut model = Model::new(omitted_rule, workload.chain.network.genesis.get_rule_version());
     (1..).zip(&workload.blocks).find_map(|(height, bundles)| {
         let block = workload.chain.get_block(height);
         let entries = model.execute_block(block.header.time_ms, bundles);
@@ -114,7 +114,7 @@ fn ledger_matches_the_model_and_keeps_the_invariants() {
             entries.filter(|x| x.is_derived() && x.get_role() == Role::Payment).map(|x| x.outcome),
         );
     }
-    assert_eq!(outcomes.len(), 10, "the final outcomes are only {outcomes:?}");
+    assert_eq!(outcomes.len(), 12, "the final outcomes are only {outcomes:?}");
 }
 
 #[test]
@@ -179,7 +179,8 @@ fn store_agrees_with_the_model_across_power_losses_and_a_snapshot() {
     let open_validator = |disk: &std::sync::Arc<MemoryFileSystem>| {
         TestValidator::open(disk.clone(), chain.network.clone(), OWN_INDEX, config).unwrap()
     };
-    let (mut disk, mut model) = (MemoryFileSystem::new(1), Model::new(None));
+    let (mut disk, mut model) =
+        (MemoryFileSystem::new(1), Model::new(None, chain.network.genesis.get_rule_version()));
     let mut validator = open_validator(&disk);
     for (height, bundles) in (1..).zip(&blocks) {
         let first_height = validator.store.get_executed_height() + 1;

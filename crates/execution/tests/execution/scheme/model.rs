@@ -33,7 +33,10 @@ define_rules! {
     OffsettingKeepsLimits, OffsettingPause, OffsettingOverflow, SuspensionEndsQueuedPayment,
     LegsShareFunds, LinkDigest, LinkNeedsUnusedIds, RingExcludesOutsiders, SecondLegIsRefused,
     RefusedLegEndsLink, LegsExpireTogether, LinkNeedsAcceptance, DayEnd, TimeDecreaseEndsDay,
-    RemovalNeedsZeroBalances, RemovedCreditor,
+    RemovalNeedsZeroBalances, RemovedCreditor, RevocationEndsOwnPayments,
+    RevocationEndsIncomingPayments, RemovalEndsReservations, AcceptanceEndsQueuedPayment,
+    DefundingIsNoOutflow, TimeDecreaseRebasesWindows, LateLegFails, OverflowHoldsOneCreditor,
+    Version4OrdersExpiriesByDeadline, CopyOfLinkIsNoLeg,
 }
 
 type Check = Result<(), Outcome>;
@@ -60,6 +63,13 @@ struct Window {
 #[derive(Default)]
 pub struct Model {
     omitted_rule: Option<Rule>,
+    has_version_5: bool,
+    is_version_5_activated: bool,
+    /// Each outcome of an open payment that an operators' change has decided.
+    terminations: Vec<(Cursor, Outcome)>,
+    /// The height of each member's last revocation.
+    revocation_heights: BTreeMap<AccountId, u64>,
+    failed_legs: Vec<Open>,
     height: u64,
     time_ms: u64,
     ids: BTreeSet<(AccountId, u128)>,
@@ -131,8 +141,8 @@ impl Window {
 }
 
 impl Model {
-    pub fn new(omitted_rule: Option<Rule>) -> Self {
-        Self { omitted_rule, ..Self::default() }
+    pub fn new(omitted_rule: Option<Rule>, rule_version: u32) -> Self {
+        Self { omitted_rule, is_version_5_activated: rule_version >= 5, ..Self::default() }
     }
 
     /// Returns the entries of the next block. Each bundle comes with whether its debtor's
@@ -140,7 +150,18 @@ impl Model {
     pub fn execute_block(&mut self, time_ms: u64, bundles: &[(Bundle, bool)]) -> Vec<Entry> {
         self.reset_count +=
             u32::from(time_ms < self.time_ms && self.has_rule(Rule::TimeDecreaseEndsDay));
+        let parent_time_ms = self.time_ms;
         (self.height, self.time_ms) = (self.height + 1, time_ms);
+        if self.is_version_5_activated && !self.has_version_5 {
+            self.start_version_5();
+        }
+        if self.has_new_rule(Rule::TimeDecreaseRebasesWindows) {
+            for window in self.windows.values_mut().filter(|x| x.last_slot > x.get_slot(time_ms)) {
+                let age = window.get_slot(parent_time_ms).saturating_sub(window.last_slot + 1);
+                window.flows.iter_mut().for_each(|flow| flow.0 += age);
+                window.last_slot = window.get_slot(time_ms);
+            }
+        }
         let reports = self.advance_day();
         bundles.iter().for_each(|(bundle, is_approved)| self.execute_bundle(bundle, *is_approved));
         self.entries.extend(reports);
@@ -156,6 +177,7 @@ impl Model {
             }
         }
         self.expire_payments();
+        self.terminate_payments();
         self.offset_queues();
         self.report_alerts();
         std::mem::take(&mut self.entries)
@@ -171,6 +193,11 @@ impl Model {
 
     fn has_rule(&self, rule: Rule) -> bool {
         self.omitted_rule != Some(rule)
+    }
+
+    /// Returns whether a rule that version 5 adds is in force.
+    fn has_new_rule(&self, rule: Rule) -> bool {
+        self.has_version_5 && self.has_rule(rule)
     }
 
     fn check_rule(&self, rule: Rule, is_violated: bool, outcome: Outcome) -> Check {
@@ -239,7 +266,12 @@ impl Model {
         let is_same_link = |first: &&[Instruction], second: &&[Instruction]| {
             matches!(first[0].kind, Kind::LinkedTransfer { .. }) && first[0].kind == second[0].kind
         };
-        for run in groups.chunk_by(is_same_link) {
+        let has_copies = self.has_new_rule(Rule::CopyOfLinkIsNoLeg);
+        let runs = groups.chunk_by(is_same_link).flat_map(|run| match run[0][0].kind {
+            Kind::LinkedTransfer { link } if has_copies => run.chunks(link.leg_count.into()),
+            _ => run.chunks(run.len()),
+        });
+        for run in runs {
             let mut linked_outcomes = self.decide_linked_transfers(bundle, run).into_iter();
             for group in run {
                 let linked_outcome = linked_outcomes.next();
@@ -315,7 +347,13 @@ impl Model {
                     return InvalidOperation;
                 }
                 self.statuses.insert(member, status);
+                self.terminate_by_status(member, status);
             }
+            Operation::ReplaceKey { member, .. } => {
+                self.revocation_heights.insert(member, self.height);
+                self.terminate_by_key(member, self.height);
+            }
+            Operation::ActivateRules(_) => self.is_version_5_activated = true,
             Operation::SetOpenPaymentLimit { member, limit } => {
                 _ = self.open_limits.insert(member, limit.unwrap() as usize)
             }
@@ -391,7 +429,15 @@ impl Model {
             let legs = legs.filter(|x| {
                 x.currency == terms.currency && [OPERATOR, x.creditor].contains(&scope)
             });
-            let reserved = self.sum_reserved(cell, scope)
+            let is_defunding = |x: &&LinkLeg| {
+                (x.debtor, x.currency) == cell
+                    && [x.creditor, scope] == [OPERATOR; 2]
+                    && x.amount > 0
+            };
+            let defunding =
+                sum_amounts(self.iter_incomplete().map(|x| &x.terms).filter(is_defunding))
+                    * i128::from(self.has_new_rule(Rule::DefundingIsNoOutflow));
+            let reserved = (self.sum_reserved(cell, scope) - defunding)
                 * i128::from(self.has_rule(Rule::ReservationsCountInWindow));
             self.check_rule(
                 rule,
@@ -553,6 +599,7 @@ impl Model {
     fn decide_settlement(&self, payments: &[Open]) -> Vec<Outcome> {
         let legs = Vec::from_iter(payments.iter().map(|payment| payment.terms));
         Self::decide_all(&legs, |earlier, terms| {
+            self.find_termination(&payments[earlier.len()]).map_or(Ok(()), Err)?;
             if terms.creditor == OPERATOR {
                 return self.check_credit(
                     &[],
@@ -624,6 +671,28 @@ impl Model {
         self.open.iter().filter(|payment| legs.contains(payment)).copied().collect()
     }
 
+    fn record_failures<'a>(&mut self, payments: impl Iterator<Item = &'a Open>) {
+        if self.has_new_rule(Rule::LateLegFails) {
+            let is_leg = |x: &&Open| matches!(x.kind, Kind::LinkedReservation { .. });
+            self.failed_legs.extend(payments.filter(is_leg));
+        }
+    }
+
+    /// Returns whether an earlier leg in the position of `leg`, or next to it, has failed.
+    fn has_failed_link(&self, leg: &Open) -> bool {
+        let get_position = |payment: &Open| match payment.kind {
+            Kind::LinkedReservation { link, leg_index, previous_debtor, next_debtor, .. } => {
+                Some((link, leg_index, [previous_debtor, payment.terms.debtor, next_debtor]))
+            }
+            _ => None,
+        };
+        self.failed_legs.iter().any(|x| {
+            get_position(x) == get_position(leg)
+                || self.is_next_leg(x, leg)
+                || self.is_next_leg(leg, x)
+        })
+    }
+
     fn reserve_leg(&mut self, bundle: &Bundle, leg: Open) -> Result<Outcome, Outcome> {
         let get_position = |payment: &Open| match payment.kind {
             Kind::LinkedReservation { link, leg_index, .. } => {
@@ -637,9 +706,11 @@ impl Model {
             .and_then(|()| self.check_deadline(bundle, &leg))
             .and_then(|()| self.check_member_payment(&leg.terms))
             .and_then(|()| self.check_debit(&[], &leg.terms))
+            .and_then(|()| refuse_if(self.has_failed_link(&leg), LinkedFailed))
             .and_then(|()| self.open_payment(leg));
         let (legs, link) = (self.list_connected(&leg), get_position(&leg).unwrap().0);
         if result.is_err() && self.has_rule(Rule::RefusedLegEndsLink) {
+            self.record_failures(legs.iter().chain([&leg]));
             self.end_payments(legs, Some((LinkedFailed, None)));
         } else if result.is_ok() && legs.len() == usize::from(link.leg_count) {
             let is_late = legs.iter().any(|leg| leg.deadline_ms < self.get_now_ms(bundle));
@@ -677,10 +748,77 @@ impl Model {
             true => self.list_connected(payment),
             false => vec![*payment],
         };
-        let legs = self.open.iter().filter(is_overdue).flat_map(list_legs);
-        for leg in BTreeMap::from_iter(legs.map(|leg| (leg.cursor, leg))).values() {
-            self.complete_payment(leg, Expired, None);
+        let mut overdue = Vec::from_iter(self.open.iter().filter(is_overdue));
+        overdue.sort_by_key(|payment| payment.deadline_ms);
+        let mut cursors = BTreeSet::new();
+        let legs = overdue.into_iter().flat_map(list_legs);
+        let mut legs = Vec::from_iter(legs.filter(|leg| cursors.insert(leg.cursor)));
+        if self.has_version_5 || !self.has_rule(Rule::Version4OrdersExpiriesByDeadline) {
+            legs.sort_by_key(|leg| leg.cursor);
         }
+        self.record_failures(legs.iter());
+        legs.iter().for_each(|leg| self.complete_payment(leg, Expired, None));
+    }
+}
+
+/// The open payments that the operators' changes end, from rule version 5.
+impl Model {
+    fn start_version_5(&mut self) {
+        self.has_version_5 = true;
+        for (member, status) in self.statuses.clone() {
+            self.terminate_by_status(member, status);
+        }
+        for (member, height) in self.revocation_heights.clone() {
+            self.terminate_by_key(member, height);
+        }
+    }
+
+    fn add_terminations(&mut self, rule: Rule, outcome: Outcome, is_ended: impl Fn(&Open) -> bool) {
+        let payments = self.iter_incomplete().filter(|x| is_ended(x) && self.has_new_rule(rule));
+        self.terminations.extend(Vec::from_iter(payments.map(|x| (x.cursor, outcome))));
+    }
+
+    fn terminate_by_key(&mut self, member: AccountId, height: u64) {
+        self.add_terminations(Rule::RevocationEndsOwnPayments, DebtorKeyRevoked, |x| {
+            x.terms.debtor == member && x.cursor.height <= height
+        });
+        self.add_terminations(Rule::RevocationEndsIncomingPayments, CreditorKeyRevoked, |x| {
+            x.terms.creditor == member && x.cursor.height <= height
+        });
+    }
+
+    fn terminate_by_status(&mut self, member: AccountId, status: AccountStatus) {
+        use AccountStatus::{CreditsSuspended, DebitsSuspended, Removed, Suspended};
+        self.add_terminations(Rule::SuspensionEndsQueuedPayment, DebtorSuspended, |x| {
+            x.is_queued()
+                && x.terms.debtor == member
+                && matches!(status, DebitsSuspended | Suspended)
+        });
+        self.add_terminations(Rule::SuspensionEndsQueuedPayment, CreditorSuspended, |x| {
+            x.is_queued()
+                && x.terms.creditor == member
+                && matches!(status, CreditsSuspended | Suspended)
+        });
+        self.add_terminations(Rule::RemovalEndsReservations, CreditorRemoved, |x| {
+            x.terms.creditor == member && status == Removed
+        });
+    }
+
+    fn find_termination(&self, payment: &Open) -> Option<Outcome> {
+        [DebtorKeyRevoked, DebtorSuspended, CreditorSuspended, CreditorRemoved, CreditorKeyRevoked]
+            .into_iter()
+            .find(|outcome| self.terminations.contains(&(payment.cursor, *outcome)))
+    }
+
+    fn terminate_payments(&mut self) {
+        let ended = self.open.iter().filter(|payment| self.find_termination(payment).is_some());
+        let legs = ended.flat_map(|payment| self.list_connected(payment));
+        let legs = BTreeMap::from_iter(legs.map(|leg| (leg.cursor, leg)));
+        self.record_failures(legs.values());
+        for leg in legs.values() {
+            self.complete_payment(leg, self.find_termination(leg).unwrap_or(LinkedFailed), None);
+        }
+        self.terminations.clear();
     }
 }
 
@@ -718,23 +856,29 @@ impl Model {
         self.offsetting_pause_ms = self.time_ms..self.time_ms + step_count / 128;
         let mut selected = Vec::new();
         for cell in iter_cells() {
-            let mut earlier = Vec::new();
+            let (mut earlier, mut is_held) = (Vec::new(), false);
             for payment @ Open { terms, .. } in self.list_queue(cell) {
-                if let Err(outcome) = self.check_statuses(&terms)
-                    && self.has_rule(Rule::SuspensionEndsQueuedPayment)
-                {
-                    self.complete_payment(&payment, outcome, None);
-                } else if self
-                    .check_controls(&terms)
-                    .and(self.check_windows(&earlier, &terms))
-                    .is_ok()
-                    || !self.has_rule(Rule::OffsettingKeepsLimits)
-                {
-                    earlier.push(terms);
-                    selected.push(payment);
-                } else {
-                    break;
+                let mut result = Ok(());
+                if self.has_rule(Rule::SuspensionEndsQueuedPayment) {
+                    result = self.check_statuses(&terms);
                 }
+                if self.has_version_5 {
+                    let rule = Rule::AcceptanceEndsQueuedPayment;
+                    result = result.and(self.check_no_acceptance(rule, &terms));
+                }
+                if is_held && !self.has_version_5 {
+                    break;
+                } else if let Err(outcome) = result {
+                    self.complete_payment(&payment, outcome, None);
+                    continue;
+                }
+                is_held |= self.has_rule(Rule::OffsettingKeepsLimits)
+                    && self
+                        .check_controls(&terms)
+                        .and(self.check_windows(&earlier, &terms))
+                        .is_err();
+                earlier.push(terms);
+                selected.extend((!is_held).then_some(payment));
             }
         }
         let get_net_credit = |selected: &[Open], cell: Cell| {
@@ -753,13 +897,26 @@ impl Model {
                 last.filter(|_| self.get_available(cell) + get_net_credit(selected, cell) < floor)
             })
         };
-        while let Some(index) = find_unfunded(&selected) {
-            selected.remove(index);
-        }
-        for cell in iter_cells().filter(|_| self.has_rule(Rule::OffsettingOverflow)) {
-            if self.get_booked(cell) + get_net_credit(&selected, cell) > i64::MAX.into() {
-                selected.retain(|payment| payment.terms.currency != cell.1);
+        let max_pass_count = if self.has_new_rule(Rule::OverflowHoldsOneCreditor) { 8 } else { 0 };
+        for pass_count in 0..=max_pass_count {
+            while let Some(index) = find_unfunded(&selected) {
+                selected.remove(index);
             }
+            let overflowing = Vec::from_iter(iter_cells().filter(|cell| {
+                self.has_rule(Rule::OffsettingOverflow)
+                    && self.get_booked(*cell) + get_net_credit(&selected, *cell) > i64::MAX.into()
+            }));
+            if overflowing.is_empty() || pass_count == max_pass_count {
+                selected.retain(|x| overflowing.iter().all(|cell| cell.1 != x.terms.currency));
+                break;
+            }
+            let mut held_cells = BTreeSet::new();
+            selected.retain(|payment| {
+                let is_overflow =
+                    overflowing.contains(&(payment.terms.creditor, payment.terms.currency));
+                held_cells.extend(is_overflow.then(|| payment.get_cell()));
+                !held_cells.contains(&payment.get_cell())
+            });
         }
         selected.iter().for_each(|payment| self.complete_payment(payment, Settled, None));
     }

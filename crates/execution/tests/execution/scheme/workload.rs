@@ -5,7 +5,7 @@ use pelham_execution::testing::{BLOCK_INTERVAL_MS, TestBundle, TestChain};
 use pelham_types::{
     AccountId, AccountStatus, Administrators, Approval, Authority, Bundle, Control, CurrencyCode,
     Cutover, Entry, Instruction, Kind, Link, LinkLeg, MemberIdentity, NO_LIMIT, NewMember,
-    OPERATOR, Operation, ReasonCode, TransferId, client_protocol::Cursor,
+    OPERATOR, Operation, ReasonCode, RuleActivation, TransferId, client_protocol::Cursor,
 };
 use rand::{
     Rng, SeedableRng,
@@ -37,10 +37,11 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// Half of the seeds start with rule version 4, and most of those activate version 5 later.
     pub fn generate(seed: u64, block_count: usize) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         let administrators = [(); 3].map(|()| SigningKey::generate(&mut rng));
-        let mut chain = TestChain::new(BANK_COUNT.into(), seed);
+        let mut chain = TestChain::with_rule_version(BANK_COUNT.into(), seed, 5 - seed as u32 % 2);
         chain.time_offset_ms = START_MS;
         let (blocks, next_bundles, unsent_legs, deferred) = Default::default();
         let mut workload = Self {
@@ -54,7 +55,10 @@ impl Workload {
             last_id: 0,
         };
         workload.add_first_block();
-        for _ in 1..block_count {
+        for index in 1..block_count as u64 {
+            if seed % 2 == 1 && index == 80 + 20 * seed {
+                workload.add_activation();
+            }
             workload.advance_time();
             workload.add_removal_step();
             (0..workload.rng.random_range(0..24)).for_each(|_| workload.add_random_bundle());
@@ -87,6 +91,22 @@ impl Workload {
             self.add_operation(Operation::SetOpenPaymentLimit { member, limit });
         }
         self.finish_block();
+    }
+
+    /// Also revokes a key under the old rules.
+    fn add_activation(&mut self) {
+        let message = RuleActivation::hash_readiness(&self.chain.network.id, 5);
+        let keys = self.chain.keys.validator_keys.iter();
+        let confirmations = keys.map(|keys| (keys.index, keys.identity.sign(&message))).collect();
+        let activation = RuleActivation { rule_version: 5, confirmations, waived: Vec::new() };
+        self.add_operation(Operation::ActivateRules(activation));
+        self.add_key_replacement();
+    }
+
+    fn add_key_replacement(&mut self) {
+        let (member, key) = (self.draw_bank(), SigningKey::generate(&mut self.rng));
+        self.add_operation(Operation::ReplaceKey { member, key: Some(key.get_public_key()) });
+        self.chain.keys.client_keys[usize::from(member)] = key;
     }
 
     /// Ledger time mostly advances by 100 ms, and at times stands still, jumps or decreases.
@@ -224,7 +244,8 @@ impl Workload {
             800..890 => self.add_control(),
             890..950 => self.add_funding(Kind::Transfer),
             950..975 => self.add_funding(Kind::Reservation { deadline_ms }),
-            975..985 => self.next_bundles.extend(self.next_bundles.first().cloned()),
+            975..982 => self.next_bundles.extend(self.next_bundles.first().cloned()),
+            982..985 => self.add_key_replacement(),
             985..997 => self.add_status_change(),
             _ => self.fill_caps(),
         }
@@ -328,9 +349,11 @@ impl Workload {
             _ => payments.shuffle(&mut self.rng),
         }
         let kind = Kind::LinkedTransfer { link };
-        let groups =
-            payments.into_iter().flat_map(|x| self.add_key(Instruction { kind, ..x })).collect();
-        self.add_bundle(debtor, groups, 0);
+        let groups = Vec::from_iter(
+            payments.into_iter().flat_map(|x| self.add_key(Instruction { kind, ..x })),
+        );
+        let copy_count = if self.rng.random_ratio(1, 8) { 2 } else { 1 };
+        self.add_bundle(debtor, groups.repeat(copy_count), 0);
     }
 
     fn plan_linked_reservations(&mut self) {

@@ -57,6 +57,7 @@ struct LinkState {
     legs: Vec<Cursor>,
     earliest_deadline_ms: u64,
     has_refused_leg: bool,
+    has_completed_leg: bool,
 }
 
 impl LedgerModel {
@@ -115,7 +116,13 @@ impl LedgerModel {
             self.time_ms > 0 && deadline_ms.saturating_sub(self.time_ms) > MAX_OPEN_DURATION_MS;
         rejections.extend(is_far.then_some(Outcome::LimitExceeded));
         if let Kind::LinkedReservation { link, .. } = instruction.kind {
-            self.open.links.entry(link).or_default().has_refused_leg |= outcome.is_final();
+            let link = self.open.links.entry(link).or_default();
+            // Only a leg next to a failed one must fail, and this model has no ring.
+            let has_failed = link.has_refused_leg || link.has_completed_leg;
+            link.has_refused_leg |= outcome.is_final();
+            if has_failed && outcome == Outcome::LinkedFailed {
+                return Ok(());
+            }
         }
         if outcome == Outcome::Expired {
             self.open
@@ -187,6 +194,11 @@ impl LedgerModel {
         let queue = self.open.queues.get(&(entry.debtor, payment.currency));
         let is_head = queue.and_then(BTreeSet::first).is_some_and(|head| head.1 == first_entry);
         self.remove_payment(first_entry, payment);
+        if let Some(link) =
+            get_reservation_link(&entry).filter(|_| completion.outcome != Outcome::Settled)
+        {
+            self.open.links.entry(link).and_modify(|link| link.has_completed_leg = true);
+        }
         let link = get_reservation_link(&entry).and_then(|link| self.open.links.get(&link));
         let deadline_ms = link.map_or(deadline_ms, |link| link.earliest_deadline_ms);
         let has_refused_leg = link.is_some_and(|link| link.has_refused_leg);
