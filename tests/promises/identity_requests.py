@@ -96,6 +96,13 @@ class Request:
         references = {self.uetr, "" if self.debtor == REUSING_MEMBER else self.transaction_id}
         return set(map(derive_id, references - {"", self.id_reference}))
 
+    @property
+    def copy_key(self) -> tuple[str | int, ...] | None:
+        """What a payment with a reusable `TxId` uses up in its place. The hash is unspecified."""
+        if self.debtor != REUSING_MEMBER or not self.transaction_id:
+            return None
+        return (self.transaction_id, self.end_to_end_id, self.message_id, self.creditor, self.amount)
+
     def encode_amount(self, name: str) -> str:
         return f'<{name} Ccy="{CURRENCY}">{format_amount(self.amount, CURRENCY)}</{name}>'
 

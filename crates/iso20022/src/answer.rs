@@ -9,6 +9,7 @@ use crate::{
     envelope::Envelope,
     message::check_transaction_count,
     message_type::MessageType,
+    method::check_no_copy,
     reason::reject_malformed,
     structure::check_structure,
     tree::Node,
@@ -51,6 +52,7 @@ impl Answer {
         if statuses.iter().all(|status| status.as_ref().is_some_and(|code| !is_decision(code))) {
             return Ok(None);
         }
+        check_no_copy(envelope)?;
         let agents = Agents::parse_group(envelope);
         let subjects = OriginalPayment::parse_all(&elements, MessageType::StatusReport);
         let parse_answer = |((element, subject), status): ((Node, Result<_, _>), Option<_>)| {

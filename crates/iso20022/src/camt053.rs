@@ -131,7 +131,9 @@ impl Booking {
     /// Returns the entry's reference hashes, or else those of the message in its payload.
     pub(crate) fn get_reference_hashes(&self) -> ReferenceHashes {
         let Entry { debtor, instruction, .. } = self.entry;
-        if !instruction.reference_hashes.is_empty() {
+        // Those of a camt.050 only tell its copies apart.
+        if !instruction.reference_hashes.is_empty() && !self.entry.has_party(pelham_types::OPERATOR)
+        {
             return instruction.reference_hashes;
         }
         let message_id = self.references.message_id.as_deref();

@@ -15,6 +15,7 @@ pub mod camt053;
 mod cash_entry;
 mod document;
 mod envelope;
+mod keys;
 mod liquidity;
 mod message;
 mod message_type;

@@ -5,14 +5,14 @@
 use std::io::{self, Write};
 
 use pelham_types::{
-    AccountId, Configuration, Currency, OPERATOR,
+    AccountId, Configuration, Currency, OPERATOR, ReferenceHashes, derive_transfer_id,
     input::{is_placeholder, parse_transfer_id},
 };
 
 use crate::{
     Reason, References, Rejection,
     agents::Agents,
-    document::{find_text, get_text},
+    document::{find_text, get_text, hash_content},
     envelope::Envelope,
     format_ledger_reference, format_time,
     pacs002::{Status, StatusReport},
@@ -24,6 +24,8 @@ use crate::{
 };
 
 const MAX_DESCRIPTION_LENGTH: usize = 140;
+/// The elements that are compared by value or by their own hashes, or may differ between two copies.
+const VOLATILE_ELEMENTS: [&str; 2] = ["LqdtyTrfId", "TrfdAmt"];
 
 /// An order, or a member's request, to fund or defund an account.
 #[derive(Debug)]
@@ -41,6 +43,8 @@ pub struct LiquidityTransfer {
     /// Also holds the rejection of a copy or an advice.
     period: Result<Period, Rejection>,
     agents: Agents,
+    /// `LqdtyTrfId`, with the digest of the other elements in place of `EndToEndId`.
+    compared_references: References,
 }
 
 /// A change of one member's balance by the operator.
@@ -98,6 +102,12 @@ impl LiquidityTransfer {
                 Schedule::parse_group(&envelope)?.add_limits(element)?.into_period()
             }),
             agents: Agents::parse_group(&envelope),
+            compared_references: References {
+                instruction_id: None,
+                end_to_end_id: Some(hash_content(element, &VOLATILE_ELEMENTS).to_string()),
+                transaction_id: find_text(element, "LqdtyTrfId/TxId"),
+                uetr: find_text(element, "LqdtyTrfId/UETR"),
+            },
             name: envelope.name,
         })
     }
@@ -105,6 +115,17 @@ impl LiquidityTransfer {
     /// Returns the identifiers that the answer repeats.
     pub fn to_references(&self) -> References {
         References { end_to_end_id: Some(self.reference.clone()), ..References::default() }
+    }
+
+    /// Returns the hashes that tell a copy from another transfer of `signer` with this `EndToEndId`. The operators
+    /// have no common key for a fingerprint. This is a stored format.
+    pub fn compute_reference_hashes(&self, signer: AccountId) -> ReferenceHashes {
+        self.compared_references.compute_hashes(signer, derive_transfer_id(&self.reference), None)
+    }
+
+    /// Returns the Unix time before which the transfer must not be made, or 0.
+    pub fn get_start_ms(&self) -> u64 {
+        self.period.as_ref().map_or(0, Period::get_start_ms)
     }
 
     /// Checks that the message instructs this ledger to make its funding at `now_ms`.

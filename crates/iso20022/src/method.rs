@@ -46,6 +46,14 @@ pub(crate) fn check_group_method(envelope: &Envelope) -> Result<(), Rejection> {
     check_payment_type(envelope.group_header)
 }
 
+/// Refuses an answer or a notice that is a copy for a third party. A duplicate is its original, sent again.
+pub(crate) fn check_no_copy(envelope: &Envelope) -> Result<(), Rejection> {
+    let code = envelope.application_header.and_then(|header| find_text(header, "CpyDplct"));
+    code.filter(|code| code != "DUPL").map_or(Ok(()), |code| {
+        reject_method(&format!("CpyDplct {code} marks the message as for information only"))
+    })
+}
+
 /// Checks the `PmtTpInf` of a group header or a transaction.
 pub(crate) fn check_payment_type(element: Node) -> Result<(), Rejection> {
     for (path, code, meaning) in [

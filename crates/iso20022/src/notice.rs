@@ -9,6 +9,7 @@ use crate::{
     document::{find_text, hash_content},
     envelope::Envelope,
     message_type::MessageType,
+    method::check_no_copy,
     reason::reject_malformed,
     structure::check_structure,
     tree::Node,
@@ -127,6 +128,9 @@ fn parse_payments(
         );
     }
     check_subjects(envelope)?;
+    if envelope.message_type == MessageType::CancellationRequest {
+        check_no_copy(envelope)?;
+    }
     OriginalPayment::parse_all(elements, envelope.message_type).into_iter().collect()
 }
 

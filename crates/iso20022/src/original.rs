@@ -1,7 +1,7 @@
 //! What a return, a status request or a notice states about an earlier payment.
 
 use pelham_types::{
-    Configuration, CurrencyCode, Entry, Instruction, TransferId,
+    Configuration, CurrencyCode, Entry, Instruction, OPERATOR, TransferId,
     client_protocol::Cursor,
     input::{Notation, is_placeholder, parse_amount},
 };
@@ -138,7 +138,8 @@ impl OriginalPayment {
             booking.entry;
         let stated = self.references.compute_hashes(debtor, id, self.message_id.as_deref());
         let actual = booking.get_reference_hashes();
-        let is_message = !reference_hashes.is_empty() || booking.is_identified_by_message();
+        let has_hashes = !reference_hashes.is_empty() && !booking.entry.has_party(OPERATOR);
+        let is_message = has_hashes || booking.is_identified_by_message();
         let is_id = |element| {
             (element == IdElement::Uetr || !is_message)
                 && self.references.derive_id(element) == Some(id)
@@ -156,6 +157,26 @@ impl OriginalPayment {
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::check_references`] for a payment whose payload is unreadable, because its key is lost. Also
+    /// refuses a stated value that only the payload has, unless the location or `MsgId` names its message.
+    pub fn check_without_payload(&self, booking: &Booking) -> Result<(), Rejection> {
+        let has_hashes = !booking.entry.instruction.reference_hashes.is_empty();
+        let result = self.check_references(booking);
+        let states_content = self.get_type_name().is_some()
+            || self.references.instruction_id.is_some()
+            || !self.dates.is_empty();
+        let is_exact = self.location.is_some() || self.message_id.is_some() || !states_content;
+        if (result.is_ok() && is_exact) || (result.is_err() && has_hashes) {
+            return result;
+        }
+        let location = format_ledger_reference(booking.location);
+        let detail = format!(
+            "the payment at {location} cannot be compared, because its key is lost; name it only by \
+             the reference that it was paid under, or by that location"
+        );
+        Err(Rejection::new(Reason::UnknownOriginal, detail))
     }
 
     /// Checks the stated amounts against `booking`, and the stated `InstrId`, message type and dates

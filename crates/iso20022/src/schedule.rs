@@ -89,6 +89,10 @@ impl Schedule {
             .add_limits(envelope.group_header)
     }
 
+    pub fn get_creation_time_ms(&self) -> Option<i64> {
+        self.created_at.map(Timestamp::as_millisecond)
+    }
+
     /// Adds the restrictions in `element`, a group header or a transaction.
     pub fn add_limits(mut self, element: Node) -> Result<Self, Rejection> {
         let date = Limit::parse(element, "IntrBkSttlmDt")?.and_then(|limit| limit.date);

@@ -212,6 +212,17 @@ impl Transaction {
         self.period.as_ref().map_or(0, Period::get_start_ms)
     }
 
+    /// Returns `CreDtTm` as a Unix time, if it is known.
+    pub fn get_creation_time_ms(&self) -> Option<i64> {
+        self.group.schedule.as_ref().ok()?.get_creation_time_ms()
+    }
+
+    /// Returns the year, the month and the day of `IntrBkSttlmDt`.
+    pub(crate) fn get_settlement_date(&self) -> Option<(i16, i8, i8)> {
+        let date = self.period.as_ref().ok()?.settlement_date?;
+        Some((date.year(), date.month(), date.day()))
+    }
+
     /// Returns whether the transaction is an advice or a copy, which shares its references with the
     /// instruction that pays.
     pub fn is_advice(&self) -> bool {
@@ -284,8 +295,7 @@ impl Transaction {
     /// Returns the digest of what all copies of the transaction have in common, apart from the amount,
     /// the two members, the `UETR` and the `TxId`. This is a stored format.
     pub fn compute_content_digest(&self) -> Digest {
-        let date = self.period.as_ref().ok().and_then(|period| period.settlement_date);
-        let date = date.map(|date| (date.year(), date.month(), date.day()));
+        let date = self.get_settlement_date();
         let content = (self.get_type_name(), &self.group.kind.1, date, self.content_digest);
         hash_value("pelham/transaction", &content)
     }

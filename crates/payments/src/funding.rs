@@ -24,6 +24,16 @@ pub async fn submit_funding(
     payload: Bytes,
 ) -> OperationResult {
     let transfer = build_funding_transfer(ledger, reference, funding).with_payload(payload);
+    submit_funding_transfer(ledger, reference, funding, transfer).await
+}
+
+/// Like [`submit_funding`] for a `transfer` from [`build_funding_transfer`].
+pub(crate) async fn submit_funding_transfer(
+    ledger: &impl Ledger,
+    reference: &str,
+    funding: Funding,
+    transfer: Transfer,
+) -> OperationResult {
     if needs_approvals(ledger) {
         let result = match find_earlier_funding(ledger, &transfer).await {
             Ok(Some(result)) => Ok(OperationResult::Outcome(result)),

@@ -8,7 +8,7 @@ use pelham_client::{
     CertifiedEntry, Cursor, LinkedTransfers, Transfer, TransferContent, TransferResult,
 };
 use pelham_iso20022::IdElement;
-use pelham_types::{AccountId, Configuration, Header, Height, TransferId};
+use pelham_types::{AccountId, Configuration, Header, Height, IdElements, TransferId};
 
 use crate::Terms;
 
@@ -39,6 +39,12 @@ pub trait Ledger: Sync {
         debtor: AccountId,
         type_name: &str,
     ) -> impl Future<Output = Result<Option<IdElement>, Unavailable>> + Send;
+
+    /// Returns the member's registration, as far as [`Self::fetch_element`] has shown it.
+    fn get_known_elements(&self) -> IdElements;
+
+    /// Waits until the member's returns of earlier releases have used up their `RtrId`.
+    fn wait_for_return_ids(&self) -> impl Future<Output = Result<(), Unavailable>> + Send;
 
     /// Like [`Client::transfer`](pelham_client::Client::transfer), with a new nonce. An open payment
     /// gets its final outcome if it has one, or if [`Self::get_terms`] waits for that.

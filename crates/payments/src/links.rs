@@ -1,6 +1,9 @@
 //! The payment behind a key, or behind an id that is closed as a duplicate.
 
-use pelham_client::{CertifiedEntry, Client, Lookup, ReadError, ReadOptions, TransferResult};
+use pelham_client::{
+    CertifiedEntry, Client, Lookup, ReadError, ReadOptions, Transfer, TransferResult,
+};
+use pelham_iso20022::References;
 use pelham_types::{AccountId, CloseReason, Entry, Kind, TransferId};
 
 use crate::{Ledger, Unavailable, open_payments::find_latest_entry};
@@ -83,4 +86,41 @@ pub async fn lookup_reference(
         }
         _ => Ok(lookup),
     }
+}
+
+/// Uses up each key that a repeat with `references` adds to its payment `first`. The ledger has skipped the
+/// repeat's group, so a later copy that has only such a key in common would pay.
+pub(crate) async fn close_added_keys(
+    ledger: &impl Ledger,
+    first: &CertifiedEntry,
+    references: &References,
+) -> Result<(), Unavailable> {
+    let Entry { instruction, outcome, .. } = *first.get_entry();
+    if !outcome.takes_keys() {
+        return Ok(());
+    }
+    // A legacy entry has no hashes, so any key may be new.
+    let hashes = instruction.reference_hashes;
+    let added = References {
+        uetr: references.uetr.clone().filter(|_| hashes.uetr == 0),
+        transaction_id: references.transaction_id.clone().filter(|_| hashes.transaction_id == 0),
+        ..References::default()
+    };
+    let keys = added.list_keys(instruction.id, ledger.has_unique_transaction_id());
+    close_keys(ledger, instruction.id, keys).await
+}
+
+/// Closes each unused one of `keys` as a duplicate of the member's payment `related_id`.
+pub(crate) async fn close_keys(
+    ledger: &impl Ledger,
+    related_id: TransferId,
+    keys: Vec<TransferId>,
+) -> Result<(), Unavailable> {
+    for key in keys {
+        let close = Transfer::new_close(key, CloseReason::Duplicate { related_id });
+        if matches!(ledger.submit_transfer(close).await, TransferResult::Unknown) {
+            return Err(Unavailable);
+        }
+    }
+    Ok(())
 }

@@ -62,6 +62,14 @@ pub(crate) async fn fetch_element(
     type_name: &str,
 ) -> Result<Option<IdElement>, Unavailable> {
     let element = find_element(submission, debtor, type_name).await?;
+    // The other type's element decides a payment's keys.
+    if debtor == submission.get_member() && submission.has_legacy_entries() {
+        let elements = get_elements(&submission.get_configuration(), debtor);
+        for name in CREDIT_TRANSFER_TYPES.into_iter().filter(|x| elements.get_element(x).is_none())
+        {
+            Box::pin(legacy::find_element(submission, debtor, name)).await?;
+        }
+    }
     if element == Some(IdElement::EndToEndId) && debtor == submission.get_member() {
         Box::pin(legacy::wait_for_end_to_end_ids(submission, type_name)).await?;
     }
@@ -79,6 +87,14 @@ impl Submission {
         }
         Ok(elements)
     }
+}
+
+/// Returns the member's registration in the newest known configuration, and in the old records that were read.
+pub(crate) fn get_known_elements(submission: &Submission) -> IdElements {
+    let elements = get_elements(&submission.get_configuration(), submission.get_member());
+    IdElements::from_fn(|name| {
+        elements.get_element(name).or_else(|| legacy::get_known_element(submission, name))
+    })
 }
 
 async fn find_element(

@@ -20,7 +20,7 @@ use pelham_client::{
     ReadOptions, SubmitError, Transfer, TransferContent, TransferResult,
 };
 use pelham_iso20022::IdElement;
-use pelham_types::{AccountId, Configuration, Header, Height, Kind, TransferId};
+use pelham_types::{AccountId, Configuration, Header, Height, IdElements, Kind, TransferId};
 use tokio::{
     sync::{OnceCell, Semaphore},
     task::coop::cooperative,
@@ -483,6 +483,14 @@ impl Ledger for Submission {
         type_name: &str,
     ) -> Result<Option<IdElement>, Unavailable> {
         registration::fetch_element(self, debtor, type_name).await
+    }
+
+    fn get_known_elements(&self) -> IdElements {
+        registration::get_known_elements(self)
+    }
+
+    async fn wait_for_return_ids(&self) -> Result<(), Unavailable> {
+        legacy::wait_for_return_ids(self).await
     }
 
     fn submit_transfer(&self, transfer: Transfer) -> impl Future<Output = TransferResult> + Send {

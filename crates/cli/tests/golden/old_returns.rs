@@ -1,6 +1,8 @@
 //! The returns of earlier releases count against new ones, and no copy of one pays.
 
+use pelham_config::{load_secret, save_secret};
 use pelham_golden::{RELEASE_0_2, RELEASE_0_6};
+use pelham_types::ClientKeys;
 
 use crate::repeated_requests::{
     assert_released_balances, get_released_location, register_elements, request_status,
@@ -74,12 +76,11 @@ fn new_returns_get_only_what_the_old_ones_have_left() {
 }
 
 #[test]
-fn copy_that_names_another_original_pays_nothing_after_the_migration() {
+fn an_old_return_is_not_paid_again_under_another_original() {
     for release in [RELEASE_0_2, RELEASE_0_6] {
         let golden = start_payments(release);
         let (test, name) = (&golden.test, "return-after-rotation");
         register_elements(test);
-        test.run_as(1, "migrate").expect_exit(0);
         let location = get_released_location(test, name);
         let other_original = [("E2E-12", "E2E-8"), ("TX-12", "TX-8"), ("0012<", "0008<")];
         let status = submit_altered_request(test, 1, name, &other_original);
@@ -95,4 +96,26 @@ fn copy_that_names_another_original_pays_nothing_after_the_migration() {
         assert_eq!(request_status(test, 1, query), format!("ACSC {location}"));
         assert_released_balances(test);
     }
+}
+
+#[test]
+fn an_unreadable_old_return_is_not_paid_again_under_another_original() {
+    let golden = start_payments(RELEASE_0_6);
+    let key_file = golden.test.get_path("cluster/members/1/client.key");
+    let keys: ClientKeys = load_secret(&key_file).unwrap();
+    save_secret(&key_file, &ClientKeys::from(keys.get_current().clone())).unwrap();
+    // The other original and its return follow the key's rotation, and the creation time follows both.
+    let send_copy = |amount| {
+        let replacements = [
+            ("E2E-1<", "E2E-12<"),
+            ("TX-1<", "TX-12<"),
+            ("0001<", "0012<"),
+            ("<CreDtTm>2", "<CreDtTm>3"),
+            ("100.00", amount),
+        ];
+        submit_altered_request(&golden.test, 1, "first-partial-return", &replacements)
+    };
+    assert_eq!(send_copy("100.00"), "RJCT AG01");
+    assert_released_balances(&golden.test);
+    assert!(send_copy("99.00").starts_with("ACSC"));
 }

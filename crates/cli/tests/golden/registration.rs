@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::{
     connector_process::TestConnector,
-    repeated_requests::{start_payments, submit_altered_request},
+    repeated_requests::{get_released_location, start_payments, submit_altered_request},
 };
 
 /// Turns member 0's `uetr-only.xml` into a new payment by member 1 to member 2.
@@ -71,15 +71,20 @@ fn reused_transaction_id_pays_only_if_it_is_declared_not_unique() {
     let golden = start_payments(RELEASE_0_6);
     let test = &golden.test;
     let send_payment = |prefix| submit_altered_request(test, 0, "reused-tx", &[("8000-", prefix)]);
-    assert_eq!(send_payment("9000-"), "RJCT AM05");
+    let duplicate = format!("RJCT AM05 ORIGINAL-ACSC {}", get_released_location(test, "reused-tx"));
+    assert_eq!(send_payment("9000-"), duplicate);
     let path = test.get_path("cluster/members/0/client.toml");
     fs::write(&path, fs::read_to_string(&path).unwrap() + "unique_transaction_id = false\n")
         .unwrap();
-    assert_eq!(send_payment("9000-"), "RJCT AM05");
+    assert_eq!(send_payment("9000-"), duplicate);
     assert!(send_payment("a000-").starts_with("ACSC"));
 
     let message =
         fs::read_to_string(test.get_path("altered.xml")).unwrap().replace("a000-", "b000-");
-    let report = TestConnector::start(test, 0, "").post_body("/v1/iso20022", message).text;
-    assert!(report.contains("<TxSts>ACSC"), "{report}");
+    let connector = TestConnector::start(test, 0, "");
+    let other_payment = message.replace("b000-", "c000-").replace("E2E-", "OTHER-");
+    for (message, expected) in [(message, "<Cd>AM05"), (other_payment, "<TxSts>ACSC")] {
+        let report = connector.post_body("/v1/iso20022", message).text;
+        assert!(report.contains(expected), "{report}");
+    }
 }

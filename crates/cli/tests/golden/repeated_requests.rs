@@ -39,8 +39,8 @@ const UNREGISTERED_ANSWERS: [(&str, &str); 5] = [
 const LOST_KEY_ANSWERS: [(&str, &str); 4] = [
     ("lost-key.xml", "PDNG ORIGINAL-ACSC LOCATION"),
     ("lost-key-rows.csv", "UNVERIFIED"),
-    ("lost-key-return.xml", DUPLICATE),
-    ("lost-key-return-without-id.xml", DUPLICATE),
+    ("lost-key-return.xml", "PDNG ORIGINAL-ACSC LOCATION"),
+    ("lost-key-return-without-id.xml", "PDNG ORIGINAL-ACSC LOCATION"),
 ];
 
 /// Extracts the ledger of `release`, and moves the retired key of member 4 to `client.backup`.

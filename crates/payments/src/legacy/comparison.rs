@@ -1,11 +1,11 @@
 //! Derives from an old entry's payload what a new entry states in its fingerprint and its hashes.
 
-use pelham_client::{CertifiedEntry, PayloadResult, Transfer, TransferContent, TransferResult};
+use pelham_client::{CertifiedEntry, PayloadResult, TransferContent, TransferResult};
 use pelham_iso20022::{IdElement, Message, Payment, Transaction, derive_fallback_id};
-use pelham_types::{CloseReason, Entry, Outcome, TransferId};
+use pelham_types::{Entry, Outcome, TransferId};
 
 use super::MIN_MESSAGE_BYTES;
-use crate::{Ledger, Unavailable};
+use crate::{Ledger, Unavailable, links::close_keys};
 
 /// What an entry's payload holds.
 pub(crate) enum Content {
@@ -30,14 +30,15 @@ pub(crate) async fn compare_transaction(
     })
 }
 
-/// Returns the entry of the credit transfer `transaction`, which describes `payment`, if an earlier release
-/// has paid it under another id than today's `id`: that of its first reference, or its fallback id.
+/// Returns a conflict with the entry of the credit transfer `transaction`, which describes `payment`, if an
+/// earlier release has paid it under another id than today's `id`: that of its first reference, or its
+/// fallback id. The result is unverified if the key of that entry is lost.
 pub(crate) async fn find_paid_message(
     ledger: &impl Ledger,
     transaction: &Transaction,
     payment: Option<Payment>,
     id: Option<TransferId>,
-) -> Result<Option<CertifiedEntry>, Unavailable> {
+) -> Result<Option<TransferResult>, Unavailable> {
     if !ledger.has_legacy_entries() || transaction.is_return() {
         return Ok(None);
     }
@@ -52,10 +53,12 @@ pub(crate) async fn find_paid_message(
             && payment.is_none_or(|payment| payment.has_values(instruction))
         {
             match compare_transaction(ledger, certified, transaction).await? {
-                TransferResult::Certified(entry) => return Ok(Some(entry)),
+                TransferResult::Certified(entry) => {
+                    return Ok(Some(TransferResult::Conflict(entry)));
+                }
                 TransferResult::Unverified(entry) if payment.is_some() => {
                     close_unreadable_keys(ledger, &entry, transaction).await?;
-                    return Ok(Some(entry));
+                    return Ok(Some(TransferResult::Unverified(entry)));
                 }
                 _ => {}
             }
@@ -77,13 +80,8 @@ pub(crate) async fn close_unreadable_keys(
         && *outcome == Outcome::Settled
         && references.derive_id(IdElement::Uetr) == Some(instruction.id)
     {
-        for key in references.list_keys(instruction.id, ledger.has_unique_transaction_id()) {
-            let reason = CloseReason::Duplicate { related_id: instruction.id };
-            let result = ledger.submit_transfer(Transfer::new_close(key, reason)).await;
-            if matches!(result, TransferResult::Unknown) {
-                return Err(Unavailable);
-            }
-        }
+        let keys = references.list_keys(instruction.id, ledger.has_unique_transaction_id());
+        close_keys(ledger, instruction.id, keys).await?;
     }
     Ok(())
 }

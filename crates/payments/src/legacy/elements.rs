@@ -56,6 +56,13 @@ pub(crate) async fn find_element(
     read.await.ok_or(Unavailable)?.copied()
 }
 
+/// Returns the member's result of [`find_element`], if that has been read.
+pub(crate) fn get_known_element(submission: &Submission, type_name: &str) -> Option<IdElement> {
+    submission.has_legacy_entries().then_some(())?;
+    let key = (submission.get_member(), derive_custom_id("pelham/registration", &type_name));
+    *submission.get_registry().legacy_elements.0.lock().get(&key)?.get()?
+}
+
 /// Returns whether a summary states that the member sent no message before its first registration.
 pub(super) async fn has_only_registered_messages(
     submission: &Submission,

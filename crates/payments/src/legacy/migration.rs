@@ -6,7 +6,7 @@
 //! before that. A repeated or concurrent pass is harmless. The markers' ids are stored formats.
 //!
 //! No release before 0.7.0 used the id of a `RtrId`. That pass reads the member's whole old history, so
-//! nothing waits for it, and it has no marker.
+//! only returns wait for it. For a payload that no key decrypts, it closes an id that follows from the values.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -20,14 +20,18 @@ use pelham_client::{
 };
 use pelham_iso20022::{derive_custom_id, derive_return_id};
 use pelham_types::{
-    BATCH_WINDOW_ROUNDS, CREDIT_TRANSFER_TYPES, CloseReason, Entry, Height, IdElement, OPERATOR,
-    Outcome, TransferId,
+    BATCH_WINDOW_ROUNDS, CREDIT_TRANSFER_TYPES, CloseReason, Entry, Height, IdElement, Instruction,
+    OPERATOR, Outcome, TransferId,
     record_ids::{KEYS_MIGRATION_NAME, derive_migration_marker_id},
 };
 use tokio::{sync::Mutex, time::Instant};
 
 use super::{
-    MIN_MESSAGE_BYTES, elements::has_only_registered_messages, has_entry, wait_for_cut_over,
+    MIN_MESSAGE_BYTES,
+    elements::has_only_registered_messages,
+    has_entry,
+    returns::{derive_unreadable_return_id, has_return_form},
+    wait_for_cut_over,
 };
 use crate::{Ledger, Settler, Submission, Unavailable, booking::extract_references};
 
@@ -82,6 +86,11 @@ pub(crate) async fn wait_for_end_to_end_ids(
     Pass::EndToEndIds(index.ok_or(Unavailable)?).wait_for_marker(submission).await
 }
 
+/// Waits until the member's old returns have used up their `RtrId`.
+pub(crate) async fn wait_for_return_ids(submission: &Submission) -> Result<(), Unavailable> {
+    Pass::Returns.wait_for_marker(submission).await
+}
+
 impl Settler {
     /// Runs each pass that the network and the member's registration need, even one that has a marker,
     /// for as long as it makes progress. `from_height` skips the history below it, for a ledger that has
@@ -126,12 +135,12 @@ impl Pass {
         &submission.get_registry().migrations.0[index]
     }
 
-    fn derive_marker_id(self) -> Option<TransferId> {
-        Some(derive_migration_marker_id(&match self {
+    fn derive_marker_id(self) -> TransferId {
+        derive_migration_marker_id(&match self {
             Self::Keys => KEYS_MIGRATION_NAME.to_owned(),
             Self::EndToEndIds(index) => format!("EndToEndId/{}", CREDIT_TRANSFER_TYPES[index]),
-            Self::Returns => return None,
-        }))
+            Self::Returns => "RtrId".to_owned(),
+        })
     }
 
     async fn wait_for_marker(self, submission: &Submission) -> Result<(), Unavailable> {
@@ -145,8 +154,13 @@ impl Pass {
             let mut progress = state.progress.lock().await;
             self.ensure_marker(submission, &mut progress).await
         };
-        let migration = submission.watch_precondition(submission.run_until_deadline(migration));
-        Box::pin(migration).await.ok_or(Unavailable)?
+        let migration = Box::pin(submission.run_until_deadline(migration));
+        match self {
+            // Other requests need not wait for it, so they are still admitted.
+            Self::Returns => migration.await,
+            _ => submission.watch_precondition(migration).await,
+        }
+        .ok_or(Unavailable)?
     }
 
     /// Continues the pass until the deadline. Returns `Some` if it is unfinished, but has made progress.
@@ -173,18 +187,27 @@ impl Pass {
         progress: &mut Progress,
     ) -> Result<(), Unavailable> {
         let (state, id) = (self.get_state(submission), self.derive_marker_id());
-        let Some(id) = id.filter(|_| !state.has_marker.load(Ordering::Acquire)) else {
+        if state.has_marker.load(Ordering::Acquire) {
             return Ok(());
-        };
+        }
         wait_for_cut_over(submission).await?;
-        if may_have_unregistered_messages(submission) && !has_entry(submission, id).await? {
-            submission.get_client().set_migration_pending(true);
+        let (is_required, holds_payments) = match self {
+            Self::Returns => (submission.get_member() != OPERATOR, false),
+            _ => (may_have_unregistered_messages(submission), true),
+        };
+        let set_pending = |is_pending| {
+            if holds_payments {
+                submission.get_client().set_migration_pending(is_pending);
+            }
+        };
+        if is_required && !has_entry(submission, id).await? {
+            set_pending(true);
             if !self.is_redundant(submission).await? {
                 self.scan_entries(submission, progress).await?;
             }
             commit_instruction(submission, Transfer::new_marker(id, [0; 16])).await?;
         }
-        submission.get_client().set_migration_pending(false);
+        set_pending(false);
         state.has_marker.store(true, Ordering::Release);
         Ok(())
     }
@@ -192,6 +215,9 @@ impl Pass {
     /// Returns whether an earlier release has shown that the pass would close nothing. This needs no
     /// archive.
     async fn is_redundant(self, submission: &Submission) -> Result<bool, Unavailable> {
+        if matches!(self, Self::Returns) {
+            return Ok(false);
+        }
         let released_marker_id = derive_migration_marker_id("references");
         Ok((matches!(self, Self::Keys) && has_entry(submission, released_marker_id).await?)
             || has_only_registered_messages(submission).await?)
@@ -203,21 +229,20 @@ impl Pass {
         progress: &mut Progress,
     ) -> Result<(), Unavailable> {
         let is_return_pass = matches!(self, Self::Returns);
-        let last_height = match is_return_pass || progress.has_gap {
+        let mut last_height = match is_return_pass || progress.has_gap {
             true => wait_for_cut_over(submission).await?,
             false => find_last_height(submission).await?,
         };
         let (from, member) = (progress.cursor, submission.get_member());
         let options = StreamOptions { from, include_outgoing: true, ..StreamOptions::default() };
         let mut stream = submission.get_client().stream_transfers(options);
-        let may_be_paid_message = |certified: &CertifiedEntry| {
+        let may_be_paid_message = move |certified: &CertifiedEntry| {
             let Entry { debtor, instruction, outcome } = *certified.get_entry();
             (debtor, outcome) == (member, Outcome::Settled)
                 && instruction.kind.is_legacy()
                 && instruction.payload_length >= MIN_MESSAGE_BYTES
                 && certified.get_header().height <= last_height
-                // The id of an old return follows from a text.
-                && !(is_return_pass && instruction.id.get_version() != Some(uuid::Version::Sha1))
+                && (!is_return_pass || has_return_form(&instruction))
         };
         while progress.cursor.height <= last_height {
             let (started_at, mut entries) = (Instant::now(), Vec::new());
@@ -227,6 +252,12 @@ impl Pass {
             {
                 match submission.run_until_deadline(stream.next_page()).await.ok_or(Unavailable)? {
                     Ok(page) => {
+                        // No legacy entry follows a payment of a later release.
+                        let mut page_entries = page.iter().map(|transfer| &transfer.entry);
+                        if let Some(later) = page_entries.find(|x| is_later_payment(x.get_entry()))
+                        {
+                            last_height = last_height.min(later.get_header().height);
+                        }
                         entries
                             .extend(page.into_iter().map(|x| x.entry).filter(may_be_paid_message));
                     }
@@ -256,9 +287,15 @@ impl Pass {
         let (mut closes, mut unreadable_locations) = (HashMap::new(), Vec::new());
         for (entry, ids) in entries.iter().zip(try_join_all(reads).await?) {
             unreadable_locations.extend(ids.is_none().then(|| entry.get_cursor()));
+            let old @ Instruction { creditor, currency, amount, .. } =
+                entry.get_entry().instruction;
+            let ids = ids.unwrap_or_else(|| match self {
+                Self::Returns => vec![derive_unreadable_return_id(creditor, currency, amount)],
+                _ => Vec::new(),
+            });
             // A reused reference leads to its first payment.
-            for id in ids.into_iter().flatten() {
-                closes.entry(id).or_insert(entry.get_entry().instruction.id);
+            for id in ids {
+                closes.entry(id).or_insert(old.id);
             }
         }
         let close_id = |(id, related_id)| async move {
@@ -304,6 +341,10 @@ impl Pass {
         let ids = elements.iter().filter_map(|element| references.derive_id(*element));
         Ok(Some(ids.filter(|_| is_message).collect()))
     }
+}
+
+fn is_later_payment(entry: &Entry) -> bool {
+    entry.instruction.kind.is_payment() && !entry.instruction.kind.is_legacy()
 }
 
 fn may_have_unregistered_messages(submission: &Submission) -> bool {

@@ -7,13 +7,15 @@
 //! | module | job |
 //! | --- | --- |
 //! | `comparison` | compares a transaction with an old entry's payload |
-//! | `returns` | finds a return under the slot id that it had |
+//! | `returns` | finds a return under the slot id that it had, and checks a return of an old payment |
+//! | `records` | finds the payment that an old record of a reference names |
 //! | `elements` | reads old registrations |
 //! | `migration` | closes the ids of messages that were paid without a registration, and of returns |
 
 mod comparison;
 mod elements;
 mod migration;
+mod records;
 mod returns;
 
 use pelham_types::{Entry, Role, TransferId};
@@ -23,9 +25,10 @@ pub(crate) use self::{
         Content, close_unreadable_keys, compare_transaction, fetch_content, find_paid_message,
         is_copy, is_unreadable_message,
     },
-    elements::{LegacyElements, find_element},
-    migration::{Migrations, wait_for_end_to_end_ids, wait_for_migration},
-    returns::{Relation, find_return},
+    elements::{LegacyElements, find_element, get_known_element},
+    migration::{Migrations, wait_for_end_to_end_ids, wait_for_migration, wait_for_return_ids},
+    records::follow_record,
+    returns::{Relation, check_old_original, find_return},
 };
 use crate::{Submission, Unavailable, submission::READ_WEIGHT};
 

@@ -4,16 +4,23 @@ use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use pelham_client::CertifiedEntry;
-use pelham_iso20022::{Payment, Transaction, format_return_reference};
-use pelham_types::{AccountId, Outcome, TransferId, derive_transfer_id};
+use pelham_iso20022::{
+    Payment, Reason, Rejection, Transaction, derive_custom_id, format_ledger_reference,
+    format_return_reference, parse_return_reference,
+};
+use pelham_types::{
+    AccountId, CurrencyCode, Entry, Instruction, Outcome, TransferId, derive_transfer_id,
+};
 
-use super::comparison::{Content, fetch_content, is_copy};
+use super::comparison::{Content, fetch_content, is_copy, is_unreadable_message};
 use crate::{Ledger, Unavailable, links::follow_links};
 
 /// How an old return relates to a transaction, the most conclusive first. Each stops the new one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Relation {
     Copy,
+    /// It has the same values, and its key is lost.
+    Unverified,
     /// It has the same `RtrId` or, if either has none, the same `MsgId`.
     SameName,
     /// No readable `RtrId` tells the two apart.
@@ -101,7 +108,7 @@ async fn classify_return(
     let stored = match fetch_content(ledger, entry).await? {
         Content::Transaction(stored) if stored.is_return() => stored,
         // A rejection is final too, and a later attempt may have replaced it.
-        Content::KeyLost if has_values => return Ok(Some(Relation::Ambiguous)),
+        Content::KeyLost if has_values => return Ok(Some(Relation::Unverified)),
         Content::KeyLost => return Ok(is_settled.then_some(Relation::Unreadable)),
         _ => return Ok(is_paid.then_some(Relation::Ambiguous)),
     };
@@ -117,5 +124,69 @@ async fn classify_return(
         }
         true => Some(Relation::SameName),
         false => (is_paid && return_ids.is_none()).then_some(Relation::Ambiguous),
+    })
+}
+
+/// Returns whether the legacy `instruction` has an id that follows from a text, as that of a return does.
+pub(super) fn has_return_form(instruction: &Instruction) -> bool {
+    instruction.id.get_version() == Some(uuid::Version::Sha1)
+}
+
+/// Returns the id that the migration closes for an old payment with these values that may be a return, and
+/// whose key is lost. This is a stored format.
+pub(super) fn derive_unreadable_return_id(
+    creditor: AccountId,
+    currency: CurrencyCode,
+    amount: i64,
+) -> TransferId {
+    derive_custom_id("pelham/pacs.004/unreadable", &(creditor, currency, amount))
+}
+
+/// Refuses the return `transaction`, which describes `payment`, if its `original` is a legacy entry, and the
+/// return may be one that an earlier release has paid or rejected, or `original` may itself be a return.
+pub(crate) async fn check_old_original(
+    ledger: &impl Ledger,
+    transaction: &Transaction,
+    payment: &Payment,
+    original: &CertifiedEntry,
+) -> Result<Result<(), Rejection>, Unavailable> {
+    let entry @ Entry { instruction, .. } = original.get_entry();
+    if !super::is_payment(entry) {
+        return Ok(Ok(()));
+    }
+    // Earlier releases resolved a return without an original as rejected, and recorded nothing.
+    let settled_at_ms = original.get_header().time_ms as i64;
+    if transaction.get_creation_time_ms().is_some_and(|time_ms| time_ms < settled_at_ms) {
+        let detail = "CreDtTm precedes the original payment, so an earlier release may have rejected \
+                      this return for good; if it is still due, send it with a new CreDtTm";
+        return Ok(Err(Rejection::new(Reason::InvalidDate, detail)));
+    }
+    let id = derive_unreadable_return_id(payment.creditor, payment.currency.code, payment.amount);
+    if let Some(close) = ledger.find_entry(ledger.get_member(), id, 0).await? {
+        let location = format_ledger_reference(follow_links(ledger, close).await?.get_cursor());
+        let detail = format!(
+            "the payment at {location} has these values and a lost key, so it may be this return; if \
+             it is not, pay with a pacs.009"
+        );
+        return Ok(Err(Rejection::new(Reason::Forbidden, detail)));
+    }
+    if has_return_form(instruction)
+        && !states_own_reference(transaction, entry)
+        && is_unreadable_message(original, &ledger.read_content(original).await?)
+    {
+        let detail = "the original payment may itself be a return, and its key is lost; state the \
+                      reference that it was paid under, or reverse it with a pacs.009";
+        return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
+    }
+    Ok(Ok(()))
+}
+
+/// Returns whether `transaction` states the text from which the id of `original` follows, and that is no slot's.
+fn states_own_reference(transaction: &Transaction, original: &Entry) -> bool {
+    let Some(references) = transaction.get_original().map(|x| &x.references) else { return false };
+    [&references.transaction_id, &references.end_to_end_id].into_iter().flatten().any(|text| {
+        TransferId::try_parse(text).is_err()
+            && derive_transfer_id(text) == original.instruction.id
+            && parse_return_reference(text, original.instruction.creditor).is_none()
     })
 }

@@ -6,8 +6,10 @@
 
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
-    Payment, Reason, Rejection, camt053::Booking, format_return_reference,
-    pacs002::TransactionStatus,
+    Payment, Reason, Rejection,
+    camt053::Booking,
+    format_return_reference,
+    pacs002::{Status, TransactionStatus},
 };
 use pelham_types::{CloseReason, Entry, Kind, Outcome, TransferId, derive_transfer_id};
 
@@ -18,6 +20,7 @@ use super::{
 use crate::{
     Ledger, Unavailable,
     legacy::{self, Relation},
+    settlement::build_status,
 };
 
 /// The most slots of one payment.
@@ -30,18 +33,39 @@ impl PreparedTransaction {
         ledger: &impl Ledger,
         id: TransferId,
     ) -> Result<TransactionStatus, Unavailable> {
-        let close_reason =
-            match legacy::find_return(ledger, &self.transaction, self.payment.as_ref()).await? {
-                Some((Relation::Copy, entry)) => {
-                    let id = entry.get_entry().instruction.id;
-                    return self.report_result(ledger, id, TransferResult::Conflict(entry)).await;
-                }
-                // Only a close keeps this answer after a key loss.
-                Some((_, entry)) if self.validity.is_ok() || self.is_resolution => {
-                    Some(CloseReason::Duplicate { related_id: entry.get_entry().instruction.id })
-                }
-                _ => self.is_resolution.then_some(CloseReason::Resolved),
-            };
+        let old_return =
+            legacy::find_return(ledger, &self.transaction, self.payment.as_ref()).await?;
+        let status = self.answer_return(ledger, id, old_return.clone()).await?;
+        Ok(match (old_return, &status.status) {
+            // The transaction may be that return, whatever has become of `id`.
+            (Some((Relation::Unverified, entry)), Status::Rejected(_)) => {
+                build_status(status.references, id, &TransferResult::Unverified(entry))
+            }
+            _ => status,
+        })
+    }
+
+    async fn answer_return(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+        old_return: Option<(Relation, CertifiedEntry)>,
+    ) -> Result<TransactionStatus, Unavailable> {
+        // Until then, an old return under another original has not used up `id`.
+        if old_return.is_none() {
+            ledger.wait_for_return_ids().await?;
+        }
+        let close_reason = match old_return {
+            Some((Relation::Copy, entry)) => {
+                let id = entry.get_entry().instruction.id;
+                return self.report_result(ledger, id, TransferResult::Conflict(entry)).await;
+            }
+            // Only a close keeps this answer after a key loss.
+            Some((_, entry)) if self.validity.is_ok() || self.is_resolution => {
+                Some(CloseReason::Duplicate { related_id: entry.get_entry().instruction.id })
+            }
+            _ => self.is_resolution.then_some(CloseReason::Resolved),
+        };
         let transfer = self.build_transfer(ledger, id);
         let result = match (close_reason, &self.validity) {
             (Some(reason), _) => ledger.submit_transfer(transfer.into_close(reason)).await,
@@ -76,7 +100,13 @@ impl PreparedTransaction {
             tokio::time::sleep(RETRY_DELAY).await;
             selection = Box::pin(search.select_payment(ledger)).await?;
         }
-        Ok(selection.and_then(|(booking, _)| check_returnable(&booking, &payment)))
+        let check = |(booking, certified)| Ok((check_returnable(&booking, &payment)?, certified));
+        let (entry, certified) = match selection.and_then(check) {
+            Ok(selected) => selected,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
+        let result = legacy::check_old_original(ledger, &self.transaction, &payment, &certified);
+        Ok(Box::pin(result).await?.map(|()| entry))
     }
 
     /// Submits `transfer` with the first unused slot of `original`, or else closes its id.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use pelham_client::{CertifiedEntry, TransferContent};
+use pelham_client::{CertifiedEntry, PayloadResult, TransferContent};
 use pelham_iso20022::{
     CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, camt053::Booking,
     format_ledger_reference,
@@ -14,7 +14,6 @@ use pelham_types::{AccountId, Outcome, Role};
 use crate::{
     Ledger, Unavailable,
     booking::{build_booking, extract_references},
-    legacy,
     links::{find_keyed_entry, follow_links},
     open_payments::find_latest_entry,
 };
@@ -151,7 +150,13 @@ impl Search<'_> {
                 let stated_ids = IdElement::ALL.map(|x| self.original.references.derive_id(x));
                 is_migrated || stated_ids.into_iter().flatten().all(|stated_id| stated_id == id)
             }
-            _ => element == IdElement::Uetr || registered.iter().all(|x| *x == element),
+            // A repeat that adds a `UETR` to its payment closes that as a duplicate.
+            _ => {
+                let is_duplicate =
+                    entry.as_ref().is_some_and(|x| x.get_outcome() == Outcome::Duplicate);
+                (element == IdElement::Uetr && !is_duplicate)
+                    || registered.iter().all(|x| *x == element)
+            }
         };
         Ok(match entry.as_ref().map(|entry| entry.get_entry().get_role()) {
             // A legacy record names no payment, and a message may settle beside a closed reference.
@@ -190,8 +195,9 @@ impl Search<'_> {
         let (entry, configuration) = (certified.get_entry(), ledger.get_configuration());
         let references = content.map(|content| extract_references(certified, content));
         let booking = build_booking(&configuration, certified, references.unwrap_or_default());
-        if !content.is_some_and(|content| legacy::is_unreadable_message(certified, content)) {
-            self.original.check_references(&booking)?;
+        match content.is_some_and(|content| content.payload == PayloadResult::MissingKey) {
+            true => self.original.check_without_payload(&booking)?,
+            false => self.original.check_references(&booking)?,
         }
         if let Some(member) = self.counterparty.filter(|member| !entry.has_party(*member)) {
             let location = format_ledger_reference(booking.location);

@@ -8,14 +8,17 @@ use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
     IdElement, Payment, Reason, Rejection, Transaction,
     pacs002::{Status, TransactionStatus},
+    parse_positive_amount,
 };
-use pelham_types::{CloseReason, Entry, Height, Instruction, Kind, Outcome, Role, TransferId};
+use pelham_types::{
+    CloseReason, Entry, Height, Instruction, Kind, Outcome, Role, TransferId, input::Notation,
+};
 
 use super::directory_changes::DirectoryRole;
 use crate::{
     Ledger, Unavailable,
     legacy::{self, Content},
-    links::{find_conflicting_payment, follow_links},
+    links::{close_added_keys, find_conflicting_payment, follow_links},
     open_payments::finish_open_payment,
     resolution::resolve_result,
     settlement::{build_status, build_transfer, describe_original},
@@ -120,7 +123,9 @@ impl PreparedTransaction {
 
     /// Returns the immediate transfer under `id`, with its keys.
     pub fn build_keyed_transfer(&self, ledger: &impl Ledger, id: TransferId) -> Transfer {
-        let keys = self.transaction.references.list_keys(id, ledger.has_unique_transaction_id());
+        let (elements, is_unique) =
+            (ledger.get_known_elements(), ledger.has_unique_transaction_id());
+        let keys = self.transaction.list_keys(id, self.payment.as_ref(), elements, is_unique);
         self.build_transfer(ledger, id).with_keys(keys)
     }
 
@@ -176,8 +181,8 @@ impl PreparedTransaction {
             return Ok(refusal);
         }
         let paid = legacy::find_paid_message(ledger, &self.transaction, self.payment, id).await?;
-        if let Some(payment) = paid {
-            return Ok(TransactionStatus { original: describe_original(&payment), ..refusal });
+        if let Some(payment) = paid.as_ref().and_then(TransferResult::get_entry) {
+            return Ok(TransactionStatus { original: describe_original(payment), ..refusal });
         }
         let references = &self.transaction.references;
         for key in references.list_keys(id.unwrap_or_default(), ledger.has_unique_transaction_id())
@@ -256,17 +261,32 @@ impl PreparedTransaction {
             true => Box::pin(resolve_result(ledger, result)).await,
             false => result,
         };
-        let result = find_conflicting_payment(ledger, result).await;
+        let result = match find_conflicting_payment(ledger, result).await {
+            TransferResult::Conflict(entry) if ledger.has_legacy_entries() => {
+                let payment = legacy::follow_record(ledger, entry, self.payment.as_ref());
+                TransferResult::Conflict(Box::pin(payment).await?)
+            }
+            result => result,
+        };
         let mut status = build_status(self.transaction.references.clone(), id, &result);
         match (&status.status, &result) {
             // The entry of `id` says nothing about a payment that an earlier release made under another.
             (Status::Rejected(_), _) => {
                 let search =
                     legacy::find_paid_message(ledger, &self.transaction, self.payment, Some(id));
-                if let Some(payment) = Box::pin(search).await? {
-                    status =
-                        build_status(status.references, id, &TransferResult::Conflict(payment));
+                if let Some(paid) = Box::pin(search).await? {
+                    let paid_status = build_status(status.references.clone(), id, &paid);
+                    // A conflict that already names that payment stands without its key.
+                    if paid_status.original != status.original {
+                        status = paid_status;
+                    }
                 }
+            }
+            (_, TransferResult::Certified(entry) | TransferResult::Open(entry))
+                if !self.transaction.is_return() && !self.transaction.is_advice() =>
+            {
+                let references = &self.transaction.references;
+                Box::pin(close_added_keys(ledger, entry.get_first_entry(), references)).await?;
             }
             (_, TransferResult::Unverified(entry)) => {
                 Box::pin(legacy::close_unreadable_keys(ledger, entry, &self.transaction)).await?;
@@ -287,16 +307,43 @@ impl PreparedTransaction {
         if legacy::is_payment(entry) && self.payment.is_some_and(|x| x.has_values(instruction)) {
             return legacy::compare_transaction(ledger, certified, &self.transaction).await;
         }
-        if !instruction.reference_hashes.is_empty()
-            && self.payment.is_none_or(|payment| payment.creditor != instruction.creditor)
-            && let Content::Transaction(stored) = legacy::fetch_content(ledger, &certified).await?
-            && stored.states_same_values(&self.transaction)
-            && legacy::is_copy(entry, &stored, &self.transaction)
+        if instruction.reference_hashes.is_empty()
+            || self.payment.is_some_and(|payment| payment.creditor == instruction.creditor)
         {
-            let result = TransferResult::Certified(certified).separate_open();
-            return Ok(finish_open_payment(ledger, result).await);
+            return Ok(TransferResult::Conflict(certified));
         }
-        Ok(TransferResult::Conflict(certified))
+        Ok(match legacy::fetch_content(ledger, &certified).await? {
+            Content::Transaction(stored)
+                if stored.states_same_values(&self.transaction)
+                    && legacy::is_copy(entry, &stored, &self.transaction) =>
+            {
+                finish_open_payment(ledger, TransferResult::Certified(certified).separate_open())
+                    .await
+            }
+            Content::KeyLost if self.matches_without_creditor(ledger, instruction) => {
+                TransferResult::Unverified(certified)
+            }
+            _ => TransferResult::Conflict(certified),
+        })
+    }
+
+    /// Returns whether `instruction` has the transaction's kind, amount and references.
+    fn matches_without_creditor(&self, ledger: &impl Ledger, instruction: &Instruction) -> bool {
+        let texts = self.transaction.currency.as_ref().zip(self.transaction.amount.as_ref());
+        let amount = texts.and_then(|(currency, amount)| {
+            parse_positive_amount(
+                &ledger.get_configuration(),
+                currency,
+                amount,
+                Notation::XmlDecimal,
+            )
+            .ok()
+        });
+        amount.is_some_and(|(currency, amount)| {
+            let (currency, creditor) = (currency.code, instruction.creditor);
+            let transfer = self.build_transfer(ledger, instruction.id);
+            Transfer { creditor, currency, amount, ..transfer }.matches_values(instruction)
+        })
     }
 
     pub fn build_status(&self, id: Option<TransferId>, status: Status) -> TransactionStatus {

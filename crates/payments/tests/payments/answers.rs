@@ -88,7 +88,7 @@ fn a_copy_matches_if_its_values_its_content_and_the_references_that_both_state_a
         (Credit { credit_type: CreditType::Pacs009, ..credit }, OTHER_CONTENT),
         (Credit { transaction_id: Some(Tx(2)), ..credit }, [CONFLICT; 2]),
         (Credit { uetr: Some(Uuid(2)), ..credit }, [CONFLICT; 2]),
-        (Credit { creditor: AccountId(2), ..credit }, [CONFLICT; 2]),
+        (Credit { creditor: AccountId(2), ..credit }, OTHER_CONTENT),
         (Credit { amount: 101, ..credit }, [CONFLICT; 2]),
     ];
     let assert_cases = |index: usize| {
@@ -187,8 +187,12 @@ fn a_copy_without_the_registered_element_names_the_settled_attempt_and_not_the_r
 fn a_resolution_gives_ab03_only_if_no_reference_links_it_to_a_payment() {
     let fixture = Fixture::with_elements([Uetr, TransactionId]);
     let settled = Credit { credit_type: CreditType::Pacs009, uetr: None, ..Credit::new(1) };
-    let build_copy =
-        |number| Credit { transaction_id: None, uetr: Some(Uuid(number)), ..Credit::new(1) };
+    let build_copy = |number| Credit {
+        message_id: 2,
+        transaction_id: None,
+        uetr: Some(Uuid(number)),
+        ..Credit::new(1)
+    };
     let misaddressed = Credit { creditor: AccountId(9), ..build_copy(1) };
     fixture.assert_answers(
         DEBTOR,

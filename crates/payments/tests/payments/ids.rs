@@ -1,6 +1,8 @@
 //! A request's id follows from its bytes and its debtor's registration. Its keys are used up only if it
 //! settles.
 
+mod copies;
+
 use pelham_types::{
     IdElement::{self, EndToEndId, TransactionId, Uetr},
     Outcome::{Closed, Duplicate, InsufficientFunds, Recorded, Settled},

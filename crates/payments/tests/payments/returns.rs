@@ -201,15 +201,16 @@ fn an_old_return_without_a_return_id_stops_each_return_of_its_amount() {
 
 #[test]
 fn an_unreadable_old_return_stops_each_return_of_its_payment() {
-    for amount in [30, 31, 100] {
+    const UNVERIFIED: &str = "PDNG ORIGINAL-ACSC unverified";
+    for (amount, expected) in [(30, UNVERIFIED), (31, CONFLICT), (100, CONFLICT)] {
         let fixture = upgrade_after_return(build_named_return(1, 30));
         fixture.access_chain(|chain| chain.replace_lost_key(CREDITOR));
         fixture.assert_answers(
             CREDITOR,
             [
-                (build_submission(build_named_return(1, amount)), CONFLICT),
-                (build_submission(build_named_return(1, 30)), CONFLICT),
-                (build_submission(build_named_return(2, amount)), CONFLICT),
+                (build_submission(build_named_return(1, amount)), expected),
+                (build_submission(build_named_return(1, 30)), UNVERIFIED),
+                (build_submission(build_named_return(2, amount)), expected),
             ],
         );
     }

@@ -12,7 +12,7 @@ use pelham_client::{
     CertifiedEntry, Cursor, LinkedTransfers, Step, Transfer, TransferContent, TransferResult,
 };
 use pelham_payments::{Ledger, Terms, Unavailable};
-use pelham_types::{AccountId, Configuration, Header, Height, IdElement, TransferId};
+use pelham_types::{AccountId, Configuration, Header, Height, IdElement, IdElements, TransferId};
 use rand::{Rng, seq::IndexedRandom};
 use tokio::time::sleep;
 
@@ -176,6 +176,14 @@ impl Ledger for Session {
     ) -> Result<Option<IdElement>, Unavailable> {
         let configuration = self.get_configuration();
         Ok(configuration.get_account(debtor).and_then(|x| x.id_elements.get_element(type_name)))
+    }
+
+    fn get_known_elements(&self) -> IdElements {
+        self.get_configuration().get_account(self.member).unwrap().id_elements
+    }
+
+    async fn wait_for_return_ids(&self) -> Result<(), Unavailable> {
+        Ok(())
     }
 
     async fn submit_transfer(&self, mut transfer: Transfer) -> TransferResult {

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     memory::MEMBER_COUNT,
     model::history::{Phase, Record},
-    requests::{Query, Reference, Transaction},
+    requests::{Credit, Query, Reference, Return, Transaction},
 };
 
 pub(super) fn is_repeated_in_message(status: &TransactionStatus) -> bool {
@@ -85,12 +85,7 @@ impl Checker<'_> {
                 );
             }
             Answer::Rejected(..) => {
-                // Without its key, an old return is not recognized. Its copy gets its id's answer.
-                let has_paid = settled_payment.is_some_and(|payment| {
-                    !(payment.is_legacy()
-                        && payment.original_id.is_some()
-                        && payment.is_key_lost(record))
-                });
+                let has_paid = settled_payment.is_some();
                 require!(
                     self,
                     RejectedNeverSettles,
@@ -114,22 +109,34 @@ impl Checker<'_> {
         require!(self, AnswerFollowsEntry, is_expected, "request {index} gets {answer:?}");
     }
 
-    /// Returns whether the payment under the id of `status` has a lost key, and the values of `transaction`.
+    /// Returns whether the payment that `status` names has a lost key, and the values of `transaction`.
     fn is_unverifiable(
         &self,
         record: &Record,
         transaction: Transaction,
         status: &TransactionStatus,
     ) -> bool {
-        let holder = self.holders.get(&(record.member, status.transfer_id.unwrap()));
-        let Some(Holder::Payment(payment)) = holder else { return false };
-        let has_values = match payment.is_legacy() {
-            true => payment.transaction.get_values() == transaction.get_values(),
-            false => has_equal_values(payment.transaction, transaction),
+        let holder = match self.holders.get(&(record.member, status.transfer_id.unwrap())) {
+            Some(Holder::Payment(payment)) => Some(*payment),
+            _ => None,
+        };
+        let original = status.original.map_or(holder, |x| self.find_payment_at(x.location));
+        let Some(payment) = original else { return false };
+        // The same agents may have led to another member under an earlier directory.
+        let (creditor, _) = payment.transaction.get_values();
+        let rerouted = match transaction {
+            Transaction::Credit(credit) => Credit { creditor, ..credit }.into(),
+            Transaction::Return(item) => Return { creditor, ..item }.into(),
+            row => row,
         };
         payment.is_key_lost(record)
-            && has_values
-            && status.original.is_none_or(|original| original.location == payment.get_location())
+            && match payment.is_legacy() {
+                true => payment.transaction.get_values() == transaction.get_values(),
+                false => {
+                    has_equal_values(payment.transaction, rerouted)
+                        && Some(payment.get_entry().instruction.id) == status.transfer_id
+                }
+            }
     }
 
     /// Returns false if `transaction` is certainly valid.
@@ -147,6 +154,7 @@ impl Checker<'_> {
                     let Entry { debtor, instruction, .. } = *original.get_entry();
                     original.is_settled()
                         && original.original_id.is_none()
+                        && !(original.is_legacy() && original.is_key_lost(record))
                         && original.has_references(&item.original)
                         && (debtor, instruction.creditor) == (item.creditor, record.member)
                 })
@@ -180,10 +188,7 @@ impl Checker<'_> {
         // An earlier release may have paid the message under another id.
         let old_payment = status.original.and_then(|x| self.find_payment_at(x.location));
         let is_old_copy = old_payment.is_some_and(|payment| {
-            let is_match = match payment.is_key_lost(record) {
-                true => payment.transaction.get_values() == transaction.get_values(),
-                false => is_copy(payment.transaction, transaction),
-            };
+            let is_match = is_copy(payment.transaction, transaction);
             matches!(transaction, Transaction::Credit(credit)
                 if credit.uetr.or(credit.transaction_id).map(Reference::derive_id)
                     == Some(payment.get_entry().instruction.id))
@@ -242,7 +247,9 @@ impl Checker<'_> {
                 let is_complete =
                     settled_payment.is_some_and(|payment| match (query, payment.transaction) {
                         (Query::Payment(stated), Transaction::Credit(credit)) => {
+                            // Only its payload has an old payment's references.
                             stated == credit.to_original()
+                                && !(payment.is_legacy() && payment.is_key_lost(record))
                         }
                         _ => matches!(query, Query::Return { .. }),
                     });

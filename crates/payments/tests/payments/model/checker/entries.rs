@@ -1,16 +1,16 @@
 //! Checks each entry against the earlier ones, and records what has used up each id.
 
 use pelham_iso20022::Reason;
-use pelham_types::{CloseReason, Entry, Kind, Role, TransferId};
+use pelham_types::{AccountId, CloseReason, Entry, IdElement, Kind, Role, TransferId};
 
 use super::{
     Checker, Holder, Property, Violation,
-    payment::{Payment, has_same_name},
+    payment::{Payment, has_same_name, has_same_order},
 };
 use crate::{
     memory::StoredEntry,
     model::history::{Record, find_transaction},
-    requests::{Original, Request, Return, Transaction},
+    requests::{Credit, Original, Request, Return, Transaction},
 };
 
 impl<'a> Checker<'a> {
@@ -64,6 +64,15 @@ impl<'a> Checker<'a> {
                     "request {request_index} repeats {key}"
                 );
             }
+            if let Transaction::Credit(credit) = transaction {
+                let is_regenerated = |earlier: Credit| {
+                    credit.transaction_id.is_some_and(|id| earlier.transaction_id == Some(id))
+                        && self.history.registrations[usize::from(debtor)] == [IdElement::Uetr; 2]
+                };
+                let is_new =
+                    !self.list_equal_orders(debtor, credit).into_iter().any(is_regenerated);
+                require!(self, NoRepeatedReference, is_new, "request {request_index} is a copy");
+            }
             if let Transaction::Return(item) = transaction {
                 self.check_settled_return(payment, item);
             }
@@ -82,8 +91,7 @@ impl<'a> Checker<'a> {
         let (original_creditor, original_amount) = original.transaction.get_values();
         let is_returnable = original.is_settled()
             && original_creditor == record.member
-            // Only its payload shows that an old entry is itself a return.
-            && (original.original_id.is_none() || original.is_legacy() && original.is_key_lost(record))
+            && original.original_id.is_none()
             && original.may_be_named(&item.original, record);
         require!(
             self,
@@ -143,6 +151,7 @@ impl<'a> Checker<'a> {
                     _ => {
                         self.holders.contains_key(&(member, related_id))
                             && transaction.is_none_or(|x| self.list_keys(x).contains(&related_id))
+                            || matches!(transaction, Some(Transaction::Credit(x)) if self.may_repeat_order(member, x))
                     }
                 };
                 (Reason::ConflictingId, is_justified)
@@ -156,6 +165,27 @@ impl<'a> Checker<'a> {
             "request {index} closes its id: {reason:?}"
         );
         Holder::Rejection(reason)
+    }
+
+    /// Returns the settled credit transfers of this release that have the order of `credit`.
+    fn list_equal_orders(&self, member: AccountId, credit: Credit) -> Vec<Credit> {
+        let payments = self.payments.iter();
+        let settled =
+            payments.filter(|x| x.is_settled() && !x.is_legacy() && x.get_entry().debtor == member);
+        let select_credit = |payment: &Payment| match payment.transaction {
+            Transaction::Credit(earlier) if has_same_order(earlier, credit) => Some(earlier),
+            _ => None,
+        };
+        settled.filter_map(select_credit).collect()
+    }
+
+    /// Returns whether the member's settings leave nothing that tells `credit` from a settled payment.
+    fn may_repeat_order(&self, member: AccountId, credit: Credit) -> bool {
+        let [first_element, second_element] = self.history.registrations[usize::from(member)];
+        self.list_equal_orders(member, credit).into_iter().any(|earlier| {
+            first_element != second_element
+                || credit.transaction_id.is_some_and(|id| earlier.transaction_id == Some(id))
+        })
     }
 
     fn is_excess(&self, item: Return, original_id: TransferId) -> bool {

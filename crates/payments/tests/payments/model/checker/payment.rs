@@ -8,7 +8,7 @@ use super::Answer;
 use crate::{
     memory::StoredEntry,
     model::history::Record,
-    requests::{Original, Reference, Return, Transaction},
+    requests::{Credit, Original, Reference, Return, Transaction},
 };
 
 /// A payment with an entry, of any outcome.
@@ -83,15 +83,31 @@ impl Payment<'_> {
 
     /// Returns whether the sender of `record` may take the payment for the one that `stated` names.
     pub(super) fn may_be_named(&self, stated: &Original, record: &Record) -> bool {
-        let is_key_lost = self.is_key_lost(record);
-        let credit_type = stated.credit_type.filter(|_| !is_key_lost);
-        (is_key_lost && self.is_legacy())
+        // The location or `MsgId` names the message, whose type only the payload has.
+        let is_message_named = stated.location.is_some() || stated.message_id.is_some();
+        let credit_type =
+            stated.credit_type.filter(|_| !(self.is_key_lost(record) && is_message_named));
+        // An unreadable old entry has only its id, which any element may state, as for a row.
+        let is_id = |x: Option<Reference>| {
+            x.is_none_or(|x| x.derive_id() == self.get_entry().instruction.id)
+        };
+        let states_only_id =
+            [stated.end_to_end_id, stated.transaction_id, stated.uetr].into_iter().all(is_id)
+                && stated.message_id.is_none()
+                && stated.location.is_none_or(|location| location == self.get_location());
+        (self.is_legacy() && self.is_key_lost(record) && states_only_id)
             || self.has_references(&Original { credit_type, ..*stated })
     }
 }
 
 fn is_equal_if_stated(first: Option<Reference>, second: Option<Reference>) -> bool {
     first.zip(second).is_none_or(|(first, second)| first == second)
+}
+
+/// Returns whether two transactions have the same `MsgId`, `EndToEndId` and values.
+pub(super) fn has_same_order(first: Credit, second: Credit) -> bool {
+    let get_order = |x: Credit| (x.message_id, x.end_to_end_id, x.creditor, x.amount);
+    get_order(first) == get_order(second)
 }
 
 /// Returns whether two transactions with one id agree in all that is compared without a key.

@@ -8,12 +8,11 @@ use pelham_types::{AccountId, Entry, Kind, OPERATOR, Outcome};
 use super::{
     Answer, Checker, Holder, Property, Violation,
     answers::{classify_status, is_repeated_in_message},
-    payment::{has_same_name, is_copy},
 };
 use crate::{
     memory::{MAX_READ_LAG, MEMBER_COUNT},
     model::history::Record,
-    requests::{Query, Request, Transaction},
+    requests::{Request, Transaction},
 };
 
 impl Checker<'_> {
@@ -26,9 +25,7 @@ impl Checker<'_> {
                     Request::ResolveId { .. } => continue,
                     request => Ok(request.get_transactions()[position]),
                 };
-                if !is_repeated_in_message(status)
-                    && !self.depends_on_lost_key(record, subject, status)
-                {
+                if !is_repeated_in_message(status) {
                     answers
                         .entry((record.member, subject))
                         .or_default()
@@ -60,39 +57,20 @@ impl Checker<'_> {
         }
     }
 
-    /// Returns whether the lost key of an earlier release's entry may have changed the answer, in one of the
-    /// two documented ways.
-    fn depends_on_lost_key(
+    /// After an unverified answer, a bank looks up the id, and books its request if that has settled with its values.
+    fn find_booked_answer(
         &self,
-        record: &Record,
-        subject: Result<Transaction, Query>,
+        member: AccountId,
+        transaction: Transaction,
         status: &TransactionStatus,
-    ) -> bool {
-        match subject {
-            // The AM05 of another payment with equal values names that entry.
-            Ok(transaction @ Transaction::Credit(_)) => {
-                let payment = status.original.and_then(|x| self.find_payment_at(x.location));
-                payment.is_some_and(|payment| {
-                    payment.is_legacy()
-                        && payment.is_key_lost(record)
-                        && payment.transaction.get_values() == transaction.get_values()
-                        && !is_copy(payment.transaction, transaction)
-                })
-            }
-            // An old return can no longer be found by its name.
-            Ok(Transaction::Return(item)) => {
-                (self.list_legacy_returns(record.member).iter()).any(|(payment, earlier)| {
-                    payment.is_key_lost(record) && has_same_name(item, *earlier)
-                })
-            }
-            _ => false,
-        }
-    }
-
-    /// After an unverified answer, a bank looks up the id, and books its request if that has settled.
-    fn find_booked_answer(&self, member: AccountId, status: &TransactionStatus) -> Answer {
+    ) -> Answer {
         match status.transfer_id.and_then(|id| self.holders.get(&(member, id))) {
-            Some(Holder::Payment(payment)) if status.is_content_unverified => payment.get_answer(),
+            Some(Holder::Payment(payment))
+                if status.is_content_unverified
+                    && payment.transaction.get_values() == transaction.get_values() =>
+            {
+                payment.get_answer()
+            }
             _ => classify_status(status),
         }
     }
@@ -117,7 +95,8 @@ impl Checker<'_> {
         let mut reported_payments = BTreeSet::new();
         for Record { member, request, statuses, .. } in &self.history.records {
             for (transaction, status) in request.get_transactions().iter().zip(statuses) {
-                if let Answer::Settled(location) = self.find_booked_answer(*member, status)
+                if let Answer::Settled(location) =
+                    self.find_booked_answer(*member, *transaction, status)
                     && !earlier_locations.contains(&location)
                     && reported_payments.insert((location, transaction.get_values()))
                 {

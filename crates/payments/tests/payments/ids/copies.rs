@@ -1,0 +1,290 @@
+//! No setting, lost key or earlier release lets a copy pay again, or gives it another payment's answer.
+
+use pelham_client::Transfer;
+use pelham_iso20022::{Funding, derive_custom_id};
+use pelham_payments::{Ledger, submit_funding};
+use pelham_types::{
+    AccountId, DirectoryEntry,
+    IdElement::{self, TransactionId, Uetr},
+    Instruction, OPERATOR, Operation, TransferId,
+};
+
+use crate::{
+    examples::{
+        CAMT056, PACS004, PACS008, add_element, build_message, format_agent, name_original,
+    },
+    fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, build_submission},
+    memory::Options,
+    requests::{
+        Credit, CreditType, EUR, Original, Query,
+        Reference::{Order, Tx, Uuid},
+        Request, Return, Transaction,
+    },
+};
+
+const CONFLICT: &str = "RJCT AM05 ORIGINAL-ACSC";
+const UNVERIFIED: &str = "PDNG ORIGINAL-ACSC unverified";
+const CAMT050: &str = include_str!("../../../../../examples/messages/camt050.xml");
+
+/// Returns `Credit::new(1)` without any reference but `element` and `EndToEndId`.
+fn build_minimal_credit(credit_type: CreditType, element: IdElement) -> Credit {
+    let (uetr, transaction_id) =
+        ((element == Uetr).then_some(Uuid(1)), (element == TransactionId).then_some(Tx(1)));
+    Credit { credit_type, uetr, transaction_id, ..Credit::new(1) }
+}
+
+/// Returns a network on which an earlier release has executed the `transfers`.
+fn upgrade_after_transfers<const N: usize>(transfers: [(AccountId, Transfer); N]) -> Fixture {
+    let fixture = Fixture::with_options(Options { has_legacy_entries: true, ..Options::default() });
+    fixture.access_chain(|chain| {
+        transfers.into_iter().for_each(|(debtor, x)| chain.write_legacy_transfer(debtor, 0, x));
+        chain.activate_current_rules();
+    });
+    fixture.register_members([Uetr; 2]);
+    fixture
+}
+
+fn build_old_payment(credit: Credit) -> Transfer {
+    Transaction::from(credit).build_plain_transfer(DEBTOR, &credit.uetr.unwrap().to_string())
+}
+
+#[test]
+fn a_copy_of_the_other_type_is_a_duplicate_under_any_two_elements() {
+    for elements in IdElement::ALL.into_iter().flat_map(|x| IdElement::ALL.map(|y| [x, y])) {
+        for first_index in [0, 1] {
+            let fixture = Fixture::with_elements(elements);
+            let [first, copy] = [first_index, 1 - first_index].map(|index| {
+                let credit_type = [CreditType::Pacs008, CreditType::Pacs009][index];
+                build_submission(build_minimal_credit(credit_type, elements[index]))
+            });
+            let cases = [(first.clone(), "ACSC"), (copy, CONFLICT), (first, "ACSC")];
+            fixture.assert_answers(DEBTOR, cases);
+            assert_eq!(fixture.get_net_paid_amount(), 100, "{elements:?}");
+        }
+    }
+}
+
+#[test]
+fn a_reusable_transaction_id_still_stops_a_copy_with_a_regenerated_uetr() {
+    let options = Options { has_unique_transaction_id: false, ..Options::default() };
+    let fixture = Fixture::with_options(options);
+    fixture.register_members([Uetr; 2]);
+    // Each message has its own `UETR` and `MsgId`.
+    let build_copy = |index: u32, date: &str| {
+        let message = build_message(index, "TxId UETR").replace(&format!("TX-{index}"), "TX-1");
+        let message = message.replace(&format!("-{index}</EndToEndId>"), "-1</EndToEndId>");
+        add_element(&message, &format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt>"))
+    };
+    fixture.assert_statuses(
+        DEBTOR,
+        [
+            (build_copy(1, "2025-11-03"), "ACSC"),
+            (build_copy(2, "2025-11-03"), CONFLICT),
+            (build_copy(3, "2025-12-03"), "ACSC"),
+            (build_copy(4, "2025-11-03").replace("125.50", "126"), "ACSC"),
+            (build_copy(5, "2025-11-03").replace("TX-1", "TX-2"), "ACSC"),
+        ],
+    );
+    let copy = Credit { uetr: Some(Uuid(7)), ..Credit::new(6) };
+    fixture.assert_answers(
+        DEBTOR,
+        [
+            (build_submission(Credit::new(6)), "ACSC"),
+            (build_submission(copy), CONFLICT),
+            (build_submission(Credit { uetr: Some(Uuid(8)), message_id: 8, ..copy }), "ACSC"),
+        ],
+    );
+}
+
+#[test]
+fn a_repeat_uses_up_the_references_that_it_adds() {
+    let full = Credit::new(1);
+    for (element, later) in [
+        (Uetr, Credit { uetr: Some(Uuid(2)), ..full }),
+        (TransactionId, Credit { transaction_id: Some(Tx(2)), ..full }),
+    ] {
+        let fixture = Fixture::new(element);
+        let by_uetr = Original { uetr: full.uetr, ..Original::default() };
+        fixture.assert_answers(
+            DEBTOR,
+            [
+                (build_submission(build_minimal_credit(CreditType::Pacs008, element)), "ACSC"),
+                (build_submission(full), "ACSC"),
+                (build_submission(later), CONFLICT),
+                (build_submission(full), "ACSC"),
+                (
+                    Request::Query(Query::Payment(by_uetr)),
+                    if element == Uetr { "ACSC" } else { "PDNG" },
+                ),
+            ],
+        );
+        assert_eq!(fixture.get_net_paid_amount(), 100);
+    }
+}
+
+#[test]
+fn a_retry_after_a_key_loss_and_a_directory_change_is_not_rejected() {
+    let (fixture, message) = (Fixture::new(Uetr), PACS008.replace("BKABZZ00", "CREDZZ00"));
+    let route_bank = |member: Option<u16>| {
+        let added = Vec::from_iter(member.map(|member| DirectoryEntry {
+            identifier: "CREDZZ00".into(),
+            name: String::new(),
+            member: AccountId(member),
+            first_date: 0,
+            last_date: None,
+            payment_limits: Vec::new(),
+        }));
+        let operation = Operation::ChangeDirectory { added, removed: vec!["CREDZZ00".into()] };
+        fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+    };
+    route_bank(Some(1));
+    fixture.settle_message(DEBTOR, &message);
+    fixture.access_chain(|chain| chain.replace_lost_key(DEBTOR));
+    for member in [Some(2), None] {
+        route_bank(member);
+        let cases = [(message.clone(), UNVERIFIED), (message.replace("125.50", "126"), CONFLICT)];
+        fixture.assert_statuses(DEBTOR, cases);
+    }
+}
+
+#[test]
+fn what_only_an_unreadable_payload_has_selects_no_payment() {
+    let fixture = upgrade_after_transfers([(DEBTOR, build_old_payment(Credit::new(1)))]);
+    fixture.settle_transaction(DEBTOR, Credit::new(2));
+    fixture.access_chain(|chain| chain.replace_lost_key(DEBTOR));
+    let [old, new] = [1, 2].map(|x| Original { uetr: Some(Uuid(x)), ..Original::default() });
+    let cases = [
+        (old, "ACSC"),
+        (Original { end_to_end_id: Some(Order(9)), ..old }, "PDNG"),
+        (Original { message_id: Some(9), ..old }, "PDNG"),
+        (new, "ACSC"),
+        (Original { credit_type: Some(CreditType::Pacs009), ..new }, "PDNG"),
+    ];
+    fixture
+        .assert_answers(DEBTOR, cases.map(|(x, code)| (Request::Query(Query::Payment(x)), code)));
+}
+
+#[test]
+fn an_old_return_is_not_returned_after_a_key_loss() {
+    let original = Credit::new(1).to_original();
+    let item = Return { message_id: 1, return_id: Some(1), original, creditor: DEBTOR, amount: 40 };
+    let old_return = item.build_legacy_transfer(CREDITOR, Uuid(1).derive_id(), 1);
+    let old_payment = Transaction::from(Credit { creditor: DEBTOR, ..Credit::new(2) })
+        .build_plain_transfer(CREDITOR, "TX-2");
+    let id = old_return.id;
+    let fixture = upgrade_after_transfers([
+        (DEBTOR, build_old_payment(Credit::new(1))),
+        (CREDITOR, old_return),
+        (CREDITOR, old_payment),
+    ]);
+    let location = fixture.access_chain(|chain| {
+        chain.replace_lost_key(DEBTOR);
+        Some(chain.find_entry(CREDITOR, id).unwrap().certified.get_cursor())
+    });
+    let build_return = |original| build_submission(Return { original, creditor: CREDITOR, ..item });
+    fixture.assert_answers(
+        DEBTOR,
+        [
+            (build_return(Original { location, ..Original::default() }), "RJCT AG09"),
+            (build_return(Original { transaction_id: Some(Tx(2)), ..Original::default() }), "ACSC"),
+        ],
+    );
+}
+
+#[test]
+fn a_return_that_precedes_its_old_original_needs_a_new_creation_time() {
+    let fixture = upgrade_after_transfers([(DEBTOR, build_old_payment(Credit::new(1)))]);
+    let message = name_original(PACS004, &format!("UETR={}", Uuid(1))).replace("120.00", "1");
+    let early = message.replace("2027-01-04T11:05", "2025-12-31T23:59");
+    fixture.assert_statuses(
+        CREDITOR,
+        [(early.clone(), "RJCT DT01"), (message, "ACSC"), (early, "ACSC")],
+    );
+}
+
+#[test]
+fn a_duplicate_of_an_old_record_names_its_payment() {
+    let build_record = |id: TransferId, credit: Credit| {
+        let (payment_id, values) =
+            (credit.uetr.unwrap().derive_id(), (CREDITOR, EUR, credit.amount));
+        let payload = (2_u8, payment_id, [true; 2], [TransferId::nil(); 2], values);
+        let record = Transfer::new(OPERATOR, Instruction::NO_CURRENCY, 0).with_id(id);
+        (DEBTOR, record.with_payload(borsh::to_vec(&payload).unwrap()))
+    };
+    let rejected = Credit { amount: OPENING_BALANCE + 1, ..Credit::new(1) };
+    let settled = Credit { uetr: Some(Uuid(2)), ..Credit::new(1) };
+    let later_key = (Tx(1).derive_id(), (CREDITOR, EUR, settled.amount));
+    let fixture = upgrade_after_transfers([
+        build_record(Tx(1).derive_id(), rejected),
+        (DEBTOR, build_old_payment(rejected)),
+        build_record(derive_custom_id("pelham/record/values", &later_key), settled),
+        (DEBTOR, build_old_payment(settled)),
+    ]);
+    let build_copy = |number, amount| Credit { uetr: Some(Uuid(number)), amount, ..settled };
+    fixture.assert_answers(
+        DEBTOR,
+        [
+            (build_submission(build_copy(3, 60)), "RJCT AM05 ORIGINAL-RJCT-AM04"),
+            (build_submission(build_copy(4, 100)), CONFLICT),
+        ],
+    );
+}
+
+#[test]
+fn another_liquidity_transfer_under_a_used_reference_is_a_duplicate() {
+    let add_date =
+        |date| CAMT050.replace("</DbtrAcct>", &format!("</DbtrAcct><SttlmDt>{date}</SttlmDt>"));
+    let add_id = |id| CAMT050.replace("</EndToEndId>", &format!("</EndToEndId><TxId>{id}</TxId>"));
+    let conflict = "RJCT AM05 ORIGINAL-ACSP";
+    Fixture::new(Uetr).assert_statuses(
+        DEBTOR,
+        [
+            (add_id("T-1"), "ACSP"),
+            (add_id("T-1").replace("EXAMPLE", "OTHER").replace("5000.00", "5000"), "ACSP"),
+            (CAMT050.into(), "ACSP"),
+            (add_id("T-2"), conflict),
+            (CAMT050.replace("RTGS-", "OTHER-"), conflict),
+            (add_date("2025-12-31"), conflict),
+        ],
+    );
+    // A request of an earlier release, or from JSON, has no hashes.
+    let fixture = Fixture::new(Uetr);
+    fixture.run_session(DEBTOR, async |session| {
+        let currency = session.get_configuration().find_currency(EUR).unwrap().1;
+        let funding = Funding { member: DEBTOR, currency, amount: 500_000 };
+        submit_funding(session, "DEPOSIT-1", funding, Default::default()).await;
+    });
+    fixture.assert_statuses(
+        DEBTOR,
+        [(add_date("2026-01-01"), "ACSP"), (add_date("2026-01-02"), conflict)],
+    );
+}
+
+#[test]
+fn an_answer_or_a_cancellation_request_for_information_has_no_effect() {
+    let fixture = Fixture::new(Uetr);
+    fixture.settle_message(DEBTOR, PACS008);
+    let answer = format!(
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10'><FIToFIPmtStsRpt><GrpHdr><MsgId>A\
+         </MsgId></GrpHdr><TxInfAndSts><OrgnlUETR>{}</OrgnlUETR><TxSts>ACCP</TxSts>{}</TxInfAndSts>\
+         </FIToFIPmtStsRpt></Document>",
+        Uuid(1),
+        format_agent("InstdAgt", "BKAAZZ00"),
+    );
+    let mark_message = |message: &str, code: &str| {
+        let document = &message[message.find("<Document").unwrap()..];
+        format!("<Envelope><AppHdr><CpyDplct>{code}</CpyDplct></AppHdr>{document}</Envelope>")
+    };
+    fixture.assert_statuses(CREDITOR, [(mark_message(&answer, "COPY"), "AG03")]);
+    let cases = [(mark_message(CAMT056, "COPY"), "AG03"), (mark_message(CAMT056, "DUPL"), "ACTC")];
+    fixture.assert_statuses(DEBTOR, cases);
+}
+
+/// The references of an unreadable payment of 0.1.0 or 0.2.0 are gone, so the migration cannot close them.
+#[test]
+fn known_issue_an_altered_copy_of_an_unreadable_old_payment_pays_again() {
+    let fixture = upgrade_after_transfers([(DEBTOR, build_old_payment(Credit::new(1)))]);
+    fixture.access_chain(|chain| chain.replace_lost_key(DEBTOR));
+    fixture.settle_transaction(DEBTOR, Credit { uetr: Some(Uuid(2)), ..Credit::new(1) });
+    assert_eq!(fixture.get_net_paid_amount(), 200);
+}
