@@ -17,7 +17,7 @@ REQUEST_TIMEOUT_S = 90
 OUTCOME_STATUSES = {409, 422, 423}
 # These refuse the request before it is sent. They say nothing about an earlier attempt.
 REFUSAL_STATUSES = {400, 401, 403, 404, 405, 413, 415}
-EXIT_CODES = {"settled": 0, "refused": 2, "unknown": 3, "reserved": 4}
+EXIT_CODES = {"settled": 0, "refused": 2, "unknown": 3, "reserved": 4, "queued": 4}
 
 
 def settle_payment(url: str, token: str, payment: dict[str, str]) -> dict[str, Any]:

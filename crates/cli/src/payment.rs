@@ -9,7 +9,7 @@ use anyhow::ensure;
 use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::pacs002::LOST_KEY_DETAIL;
 use pelham_payments::{
-    Priority, SettlementMode, Submission, Terms,
+    Priority, SettlementMode, Submission, Terms, find_earlier_results,
     settlement::{RECORD_CONFLICT, get_result_name, has_outcome, is_already_settled, is_delivered},
 };
 use pelham_types::{
@@ -172,6 +172,22 @@ impl PaymentArguments {
         let submission = session.create_settler()?.begin_submission().with_terms(terms);
         let result = settle_transfer(&submission, transfer).await;
         reporter.report_payment(&result, reference.as_deref())
+    }
+
+    /// Prints the outcome of `transfer`, which the checks refuse, if an earlier command has sent it.
+    pub async fn report_retry(
+        &self,
+        session: &Session,
+        transfer: Option<Transfer>,
+        terms: Terms,
+    ) -> anyhow::Result<Option<Exit>> {
+        let Some(transfer) = transfer.filter(|_| session.require_configuration().is_ok()) else {
+            return Ok(None);
+        };
+        let submission = session.create_settler()?.begin_submission().with_terms(terms);
+        let results = find_earlier_results(&submission, std::slice::from_ref(&transfer)).await;
+        let reporter = self.create_reporter(session, transfer.id);
+        results.map(|x| reporter.report_payment(&x[0], transfer.get_reference())).transpose()
     }
 
     /// Returns the reporter for `id`, which saves the receipt in the `--receipt` file.

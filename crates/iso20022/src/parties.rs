@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pelham_types::{
-    AccountId, Configuration, Currency, DirectoryEntry, MAX_PAYLOAD_BYTES,
+    AccountId, Configuration, Currency, DirectoryEntry, MAX_PAYLOAD_BYTES, OPERATOR,
     input::{MemberError, parse_member},
 };
 
@@ -43,6 +43,22 @@ impl<'a> Parties<'a> {
         }
         let (creditor, _) = resolve_role("creditor", creditor)?;
         Ok(Self { creditor, indirect_debtor, identifiers })
+    }
+
+    /// Returns the parties of an earlier payment with these names, whatever the directory has now. Each
+    /// name that is no member's is an indirect participant's. They serve only to compare that payment.
+    pub fn parse_retry(
+        configuration: &Configuration,
+        debtor: Option<&str>,
+        creditor: &str,
+    ) -> Self {
+        let names = [("debtor", debtor), ("creditor", Some(creditor))].into_iter();
+        let identifiers = names.filter_map(|(role, text)| {
+            let text = text.filter(|text| parse_member(configuration, text).is_err())?;
+            Some((role, text.trim().to_ascii_uppercase()))
+        });
+        let creditor = parse_member(configuration, creditor).unwrap_or(OPERATOR);
+        Self { creditor, indirect_debtor: None, identifiers: identifiers.collect() }
     }
 
     /// Returns whether the creditor is paid on behalf of an indirect participant.

@@ -2,22 +2,24 @@
 
 use std::{fmt, path::PathBuf};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use pelham_ceremony::KeyArguments;
-use pelham_client::ReadOptions;
+use pelham_client::{ReadOptions, TransferResult};
 use pelham_config::save_secret;
 use pelham_crypto::signature::PublicKey;
+use pelham_payments::{OperationResult, is_reversible_control};
 use pelham_scheme::controls::{AccountView, ControlName, ControlRequest};
 use pelham_signer::KeyLocation;
 use pelham_types::{
     Action, Administrators, ClientKeys, OPERATOR, Operation, TransferId, derive_transfer_id,
 };
 use serde::Serialize;
+use tokio::time::Instant;
 
 use crate::{
     exit::Exit,
     output::Output,
-    payment::parse_name,
+    payment::{Reporter, parse_name},
     proposal::OperatorArguments,
     session::{ClientArguments, ReadArguments, convert_read_error},
 };
@@ -119,11 +121,32 @@ pub async fn set_control(arguments: ControlArguments) -> anyhow::Result<Exit> {
     } = arguments;
     let request =
         ControlRequest { control, currency, amount, creditor, window_ms, timeout_ms, off };
+    let started_at = Instant::now();
     let session = action.client.open_session().await?.require_member()?;
     let reference = action.id.clone().unwrap_or_else(|| TransferId::now_v7().to_string());
     let instruction = (request
         .to_instruction(session.get_configuration(), derive_transfer_id(&reference)))
     .map_err(anyhow::Error::msg)?;
+    if action.id.is_none() && action.proposal.file.is_none() && is_reversible_control(&instruction)
+    {
+        action.check_options(&session)?;
+        let submission = session.create_settler()?.begin_submission();
+        let result = match pelham_payments::set_control(&submission, instruction, started_at).await
+        {
+            OperationResult::Outcome(result @ TransferResult::Certified(_)) => result,
+            OperationResult::Refusal(cause) => {
+                return Err(Exit::Rejected.wrap_error(anyhow!(cause)));
+            }
+            _ => {
+                let error =
+                    anyhow!("the control may still take effect; run the same command again");
+                return Err(Exit::Unknown.wrap_error(error));
+            }
+        };
+        let id = result.get_entry().map_or(instruction.id, |entry| entry.get_payment_key().1);
+        let receipt_file = action.receipt.as_deref();
+        return Reporter { session: &session, id, receipt_file }.report_result(&result);
+    }
     if action.proposal.file.is_none() && action.find_earlier_entry(&session).await?.is_none() {
         let account = session.client.get_account(session.member, ReadOptions::default()).await;
         ensure!(

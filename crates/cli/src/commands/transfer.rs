@@ -42,20 +42,29 @@ pub async fn run(
     let session = payment.client.open_member_session().await?;
     let refuse = |message| session.qualify_refusal(anyhow::Error::msg(message));
     let routing = get_routing(session.get_configuration());
-    let parties = Parties::parse(routing, session.member, from.as_deref(), &to).map_err(refuse)?;
-    let creditor = parties.creditor;
-    ensure!(creditor != session.member, "--to {to} is the paying member; name another member");
-    let mut transfer = payment.build_transfer(&session, TransferId::now_v7(), creditor)?;
-    parties
-        .check_limit(session.find_currency(transfer.currency)?, transfer.amount)
-        .map_err(refuse)?;
-    let payload = parties.encode_payload(transfer.payload.into(), Default::default());
-    (transfer.payload, transfer.expires_at_ms) =
-        (payload.map_err(anyhow::Error::msg)?.into(), deadline);
-    transfer.has_indirect_creditor = parties.has_indirect_creditor();
-    if let Some(text) = id {
-        transfer = transfer.with_reference(&text);
-    } else {
+    let build_transfer = |parties: Parties| {
+        let creditor = parties.creditor;
+        ensure!(creditor != session.member, "--to {to} is the paying member; name another member");
+        let mut transfer = payment.build_transfer(&session, TransferId::now_v7(), creditor)?;
+        parties
+            .check_limit(session.find_currency(transfer.currency)?, transfer.amount)
+            .map_err(refuse)?;
+        let payload = parties.encode_payload(transfer.payload.into(), Default::default());
+        (transfer.payload, transfer.expires_at_ms) =
+            (payload.map_err(anyhow::Error::msg)?.into(), deadline);
+        transfer.has_indirect_creditor = parties.has_indirect_creditor();
+        Ok(id.iter().fold(transfer, |transfer, text| transfer.with_reference(text)))
+    };
+    let parties = Parties::parse(routing, session.member, from.as_deref(), &to).map_err(refuse);
+    let transfer = match parties.and_then(build_transfer) {
+        Ok(transfer) => transfer,
+        Err(refusal) => {
+            let parties = Parties::parse_retry(session.get_configuration(), from.as_deref(), &to);
+            let retry = id.as_ref().and_then(|_| build_transfer(parties).ok());
+            return payment.report_retry(&session, retry, terms).await?.ok_or(refusal);
+        }
+    };
+    if id.is_none() {
         // Printed first, so that the id survives a crash or a failure of standard output.
         print_note(format_args!("to retry this payment, add --id {}", transfer.id));
     }

@@ -44,7 +44,7 @@ pub struct OperatorArguments {
     pub id: Option<String>,
     /// Save the receipt in this file.
     #[arg(long, value_name = "FILE")]
-    receipt: Option<PathBuf>,
+    pub receipt: Option<PathBuf>,
     #[command(flatten)]
     pub proposal: ProposalArguments,
 }

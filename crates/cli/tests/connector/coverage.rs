@@ -22,7 +22,13 @@ fn a_check_reports_that_the_files_together_exceed_a_balance() {
 
     cluster.run_as(0, "transfer --to 1 --amount 2 --currency EUR").expect_exit(0);
     let result = cluster.run_as(0, "submit a.csv --check").expect_exit(0);
-    assert!(result.stdout.contains("exceeds the balance of 999998.00 by 2.00"), "{result:?}");
+    assert!(result.stdout.contains("the available balance of 999998.00 by 2.00"), "{result:?}");
+
+    let reserve = "transfer --to 1 --amount 30 --currency EUR --mode two-phase --timeout-ms 600000";
+    cluster.run_as(0, &format!("{reserve} --no-wait")).expect_exit(4);
+    cluster.run_as(0, "control balance-floor --currency EUR --amount 400").expect_exit(0);
+    let report = cluster.run_as(0, "submit a.csv --check --json").expect_json(0);
+    assert_eq!(report["coverage"][0]["shortfall"], "432.00");
 }
 
 #[test]

@@ -7,14 +7,15 @@ use axum::{
     extract::{Request, State},
     http::StatusCode,
 };
-use pelham_client::{ReadOptions, Transfer, TransferResult};
-use pelham_payments::Ledger;
+use pelham_client::{ReadOptions, TransferResult};
+use pelham_payments::OperationResult;
 use pelham_scheme::{
     controls::{AccountView, ControlRequest},
     directory::DirectoryView,
 };
 use pelham_types::{AccountId, Configuration, OPERATOR, Outcome, TransferId};
 use serde::Deserialize;
+use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::{
@@ -67,6 +68,7 @@ pub(super) async fn get_account(
     post, path = "/v1/controls", tag = "submit", request_body = ControlRequest,
     responses(
         (status = 200, description = "The account, with the control in effect", body = AccountView),
+        (status = 409, description = "`superseded`: a later request has set the control, and this one had no effect", body = ApiError),
         (status = 422, description = "`not_authorized` for a loosening, or `limit_exceeded`", body = ApiError),
         (status = 503, description = "No validator answered; send it again", body = ApiError),
         (status = 504, description = "It may still take effect; send it again", body = ApiError),
@@ -76,6 +78,7 @@ pub(super) async fn set_control(
     State(service): State<Arc<Service>>,
     request: Request,
 ) -> Result<Json<AccountView>, ApiError> {
+    let arrived_at = Instant::now();
     let (body, _permit) = service.admission.read_body(request).await?;
     let request: ControlRequest = parse_json(&body).map_err(ApiError::from_invalid_request)?;
     let member = require_account(service.client.get_member())?;
@@ -84,10 +87,13 @@ pub(super) async fn set_control(
             .to_instruction(configuration, TransferId::now_v7())
             .map_err(ApiError::from_invalid_request)
     };
-    let transfer =
-        Transfer::from_instruction(service.check_configuration(build_instruction).await?);
-    let outcome = match service.settler.begin_submission().submit_transfer(transfer).await {
-        TransferResult::Certified(entry) => entry.get_outcome(),
+    let instruction = service.check_configuration(build_instruction).await?;
+    let submission = service.settler.begin_submission();
+    let outcome = match pelham_payments::set_control(&submission, instruction, arrived_at).await {
+        OperationResult::Outcome(TransferResult::Certified(entry)) => entry.get_outcome(),
+        OperationResult::Refusal(cause) => {
+            return Err(ApiError::new(StatusCode::CONFLICT, "superseded", cause));
+        }
         _ => {
             let message = "no certified outcome arrived, and the control may still take effect";
             return Err(ApiError::new(StatusCode::GATEWAY_TIMEOUT, "unknown", message));

@@ -21,12 +21,14 @@ use super::{
     link_request::{LinkRequest, parse_link},
     reads::add_opening,
     request_log::RequestRecord,
-    transfer_request::{BatchRequest, RequestError, TransferRequest, parse_batch, parse_transfer},
+    transfer_request::{
+        BatchRequest, RequestError, TransferRequest, parse_batch, parse_retries, parse_transfer,
+    },
     uncancelable::run_uncancelable,
     views::ResultView,
 };
 use pelham_payments::{
-    ResolveError, Terms, TransferList, resolve_id,
+    Ledger, ResolveError, Submission, Terms, TransferList, find_earlier_results, resolve_id,
     settlement::{get_status, is_already_settled},
 };
 
@@ -208,8 +210,9 @@ async fn settle_request(
 ) -> Result<Vec<(TransferId, TransferResult)>, ApiError> {
     let (body, permit) = service.admission.read_payments(request).await?;
     let (service, member) = (Arc::clone(service), service.client.get_member());
+    let bytes = body.clone();
     let check = move |configuration: &Configuration| {
-        run_cpu_job(body.len(), || parse_body(configuration, member, &body))
+        run_cpu_job(bytes.len(), || parse_body(configuration, member, &bytes))
     };
     let configuration = service.get_configuration();
     let checked = match check(&configuration) {
@@ -247,7 +250,9 @@ async fn settle_request(
                     error.message
                 )));
             }
-            Err(error) => return Err(ApiError::from_invalid_request(error.message)),
+            Err(error) => Box::pin(find_refused_results(&submission, &body))
+                .await
+                .ok_or_else(|| ApiError::from_invalid_request(error.message))?,
         };
         service.admission.check_refusal(&submission)?;
         let first_id = results.first().map(|(id, _)| id.to_string());
@@ -256,4 +261,15 @@ async fn settle_request(
         Ok(results)
     });
     settlement.await
+}
+
+/// Returns the id and the result of each transfer of the refused `body`, if earlier requests have sent all.
+async fn find_refused_results(
+    submission: &Submission,
+    body: &[u8],
+) -> Option<Vec<(TransferId, TransferResult)>> {
+    let (configuration, member) = (submission.get_configuration(), submission.get_member());
+    let transfers = run_cpu_job(body.len(), || parse_retries(&configuration, member, body))?;
+    let results = find_earlier_results(submission, &transfers).await?;
+    Some(transfers.iter().map(|transfer| transfer.id).zip(results).collect())
 }

@@ -107,18 +107,46 @@ pub fn parse_batch(
     parse_json::<BatchRequest>(body)?.to_transfers(configuration, debtor)
 }
 
+/// Returns the transfers of a single or a batch `body` that the directory refuses, for
+/// [`find_earlier_results`](pelham_payments::find_earlier_results). They must not be sent.
+pub(super) fn parse_retries(
+    configuration: &Configuration,
+    debtor: AccountId,
+    body: &[u8],
+) -> Option<Vec<Transfer>> {
+    let requests = match parse_json::<BatchRequest>(body) {
+        Ok(batch) => batch.transfers,
+        Err(_) => vec![parse_json(body).ok()?],
+    };
+    let build_retry = |request: &TransferRequest| {
+        let debtor_name = request.debtor.as_ref().map(|name| &*name.0);
+        let parties = Parties::parse_retry(configuration, debtor_name, &request.creditor.0);
+        request.build_transfer(configuration, debtor, Ok(parties)).ok()
+    };
+    requests.iter().map(build_retry).collect()
+}
+
 impl TransferRequest<'_> {
     pub fn to_transfer(
         &self,
         configuration: &Configuration,
         debtor: AccountId,
     ) -> Result<Transfer, RequestError> {
-        let id = parse_transfer_id(&self.id).map_err(|error| error.to_string())?;
-        let build_unresolved = |message| RequestError { message, unresolved_ids: Some(vec![id]) };
         let (routing, debtor_name) =
             (get_routing(configuration), self.debtor.as_ref().map(|x| &*x.0));
-        let parties = Parties::parse(routing, debtor, debtor_name, &self.creditor.0)
-            .map_err(build_unresolved)?;
+        let parties = Parties::parse(routing, debtor, debtor_name, &self.creditor.0);
+        self.build_transfer(configuration, debtor, parties)
+    }
+
+    fn build_transfer(
+        &self,
+        configuration: &Configuration,
+        debtor: AccountId,
+        parties: Result<Parties, String>,
+    ) -> Result<Transfer, RequestError> {
+        let id = parse_transfer_id(&self.id).map_err(|error| error.to_string())?;
+        let build_unresolved = |message| RequestError { message, unresolved_ids: Some(vec![id]) };
+        let parties = parties.map_err(build_unresolved)?;
         let payment = Payment::parse(
             configuration,
             id,

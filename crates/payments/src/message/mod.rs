@@ -96,7 +96,7 @@ impl PreparedMessage {
                 id: Some(notice.id.clone()),
                 name: Some(notice.name.clone()),
                 rejection: notice.payments.as_ref().err().cloned(),
-                notice: Some(PreparedNotice::new(routing, signer, notice, bytes)?.into()),
+                notice: Some(PreparedNotice::new(routing, signer, notice, (bytes, now_ms))?.into()),
                 ..Self::default()
             },
             Request::Status(request) => {

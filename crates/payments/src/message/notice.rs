@@ -1,6 +1,8 @@
 //! Delivers a message that moves no money as the payload of a notice. A camt.056 first cancels those of
 //! its payments that are queued.
 
+use std::{collections::BTreeSet, slice};
+
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use pelham_client::{CertifiedEntry, PayloadResult, Transfer, TransferResult};
@@ -10,29 +12,53 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, AccountStatus, Outcome};
 
-use super::selection::{Search, Selection};
-use crate::{Ledger, Unavailable, open_payments::cancel_payment, settlement::build_status};
+use super::{
+    directory_changes::iter_past_routings,
+    selection::{Search, Selection},
+};
+use crate::{
+    Ledger, Unavailable, find_earlier_results, open_payments::cancel_payment,
+    settlement::build_status,
+};
 
 /// A notice that has passed the checks that need no network.
 pub(super) struct PreparedNotice {
     notice: Notice,
     pub transfer: Transfer,
+    /// The same notice to each other member that has recently settled for its receiving bank.
+    former_transfers: Vec<Transfer>,
 }
 
 impl PreparedNotice {
-    /// Checks `notice`, which was parsed from `bytes`, as a message from `signer`.
+    /// Checks `notice`, which was parsed from `bytes`, as a message from `signer` at `now_ms`.
     pub fn new(
         routing: Routing,
         signer: AccountId,
-        notice: Notice,
-        bytes: &Bytes,
+        mut notice: Notice,
+        (bytes, now_ms): (&Bytes, u64),
     ) -> Result<Self, Rejection> {
-        let receiver = (notice.resolve_receiver(routing, signer))
-            .map_err(|rejection| notice.payments.clone().err().unwrap_or(rejection))?;
-        // The derivation is a stored format.
-        let id = derive_custom_id("pelham/notice", &(&notice.type_name, receiver, &notice.id));
-        let transfer = Transfer::new_notice(id, receiver, bytes.clone());
-        Ok(Self { transfer: transfer.with_content_digest(notice.content_digest), notice })
+        let past_routings = iter_past_routings(routing.configuration, now_ms);
+        let mut receivers = BTreeSet::from_iter(
+            past_routings.filter_map(|routing| notice.resolve_receiver(routing, signer).ok()),
+        );
+        let receiver = match notice.resolve_receiver(routing, signer) {
+            Ok(receiver) => receiver,
+            // It is never sent, but may have been delivered.
+            Err(rejection) => {
+                let rejection = notice.payments.clone().err().unwrap_or(rejection);
+                notice.payments = Err(rejection.clone());
+                *receivers.first().ok_or(rejection)?
+            }
+        };
+        receivers.remove(&receiver);
+        let build_transfer = |receiver| {
+            // The derivation is a stored format.
+            let id = derive_custom_id("pelham/notice", &(&notice.type_name, receiver, &notice.id));
+            Transfer::new_notice(id, receiver, bytes.clone())
+                .with_content_digest(notice.content_digest)
+        };
+        let former_transfers = receivers.into_iter().map(build_transfer).collect();
+        Ok(Self { transfer: build_transfer(receiver), former_transfers, notice })
     }
 
     /// Returns the status of each cancelled payment, and then that of the notice. It is committed at most
@@ -67,13 +93,19 @@ impl PreparedNotice {
         Ok(statuses)
     }
 
-    /// Returns the payments, and the notice's result if its id has an entry. That is looked up only if
+    /// Returns the payments, and the notice's result if it has one. Its current id is looked up only if
     /// the notice would be refused, or would cancel a payment.
     async fn read_state(
         &self,
         ledger: &impl Ledger,
     ) -> Result<(Result<Vec<CertifiedEntry>, Rejection>, Option<TransferResult>), Unavailable> {
         let selection = self.select_payments(ledger).await?;
+        for transfer in &self.former_transfers {
+            if let Some(mut results) = find_earlier_results(ledger, slice::from_ref(transfer)).await
+            {
+                return Ok((selection, results.pop()));
+            }
+        }
         let is_queued = |entry: &CertifiedEntry| entry.get_outcome() == Outcome::Queued;
         if !selection.as_ref().is_ok_and(|payments| !payments.iter().any(is_queued))
             && let Some(entry) = ledger.find_entry(ledger.get_member(), self.transfer.id, 0).await?
@@ -107,7 +139,8 @@ impl PreparedNotice {
 
     fn report_result(&self, result: &TransferResult) -> TransactionStatus {
         // With the payment's references or an outcome, the status could be read as that of the payment.
-        let status = build_status(References::default(), self.transfer.id, result);
+        let id = result.get_entry().map_or(self.transfer.id, |entry| entry.get_payment_key().1);
+        let status = build_status(References::default(), id, result);
         TransactionStatus { original: None, ..status }
     }
 

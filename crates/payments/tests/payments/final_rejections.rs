@@ -16,6 +16,7 @@ use crate::{
 };
 use pelham_payments::message::PreparedMessage;
 
+const PAIN013: &str = include_str!("../../../../examples/messages/pain013.xml");
 const CAMT050: &str = include_str!("../../../../examples/messages/camt050.xml");
 
 fn build_entry(member: AccountId) -> DirectoryEntry {
@@ -113,6 +114,23 @@ fn a_resolution_cancels_a_queued_payment_whose_creditor_bank_has_moved() {
     open_payment(&fixture, transfer, Mode::Queued { is_urgent: false });
     replace_entry(&fixture, Some(build_entry(AccountId(2))));
     assert_eq!(fixture.resolve_message(DEBTOR, &text), "RJCT DS02");
+}
+
+#[test]
+fn a_notice_is_delivered_once_although_its_receiver_has_moved() {
+    let today = (get_unix_time_ms() / 86_400_000) as u32;
+    let former = DirectoryEntry { last_date: Some(today - 1), ..build_entry(CREDITOR) };
+    let current = DirectoryEntry { first_date: today, ..build_entry(AccountId(2)) };
+    let request = PAIN013.replace("BKAAZZ00", "SAVEZZ00").replace("BKABZZ00", "BKAAZZ00");
+    for added in [vec![former.clone(), current], vec![former]] {
+        let fixture = Fixture::new(Uetr);
+        replace_entry(&fixture, Some(build_entry(CREDITOR)));
+        fixture.assert_statuses(DEBTOR, [(request.clone(), "ACTC")]);
+        let operation = Operation::ChangeDirectory { added, removed: vec!["SAVEZZ00".into()] };
+        fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+        fixture.assert_statuses(DEBTOR, [(request.clone(), "ACTC")]);
+        assert_eq!(fixture.list_outcomes(DEBTOR), [Outcome::Delivered]);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
 mod answers;
+mod controls;
 mod examples;
 mod final_answers;
 mod final_rejections;

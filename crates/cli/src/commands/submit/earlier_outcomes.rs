@@ -8,7 +8,7 @@ use pelham_payments::payment_file;
 use super::input::Input;
 
 /// Copies `NAME.outcomes.csv` to the first unused `NAME.outcomes.NUMBER.csv` if it has a final
-/// outcome, and a pacs.002 likewise.
+/// outcome, and a pacs.002 or camt.025 likewise.
 pub fn keep_final_outcomes(input: &Input) -> anyhow::Result<()> {
     let path = &input.output_path;
     let context = || format!("cannot keep the earlier outcomes in {}", path.display());
@@ -28,5 +28,6 @@ fn has_final_outcome(path: &Path, is_message: bool) -> io::Result<bool> {
         return Ok(payment_file::has_final_outcome(fs::File::open(path)?));
     }
     let report = String::from_utf8_lossy(&fs::read(path)?).into_owned();
-    Ok(report.split("<TxSts>").skip(1).any(|status| !status.starts_with("PDNG")))
+    let mut statuses = ["<TxSts>", "<StsCd>"].into_iter().flat_map(|tag| report.split(tag).skip(1));
+    Ok(statuses.any(|status| !status.starts_with("PDNG") && !status.starts_with("ACSP")))
 }

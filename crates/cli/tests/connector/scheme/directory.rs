@@ -104,3 +104,26 @@ fn every_interface_pays_for_and_to_an_indirect_participant_with_one_payload() {
     wait_for_position(&cluster, 0, ["999799.00", "0.00"]);
     wait_for_position(&cluster, 3, ["1000001.00", "0.00"]);
 }
+
+#[test]
+fn a_retry_keeps_its_outcome_after_its_banks_have_left_the_directory() {
+    let cluster = TestCluster::start();
+    write_files(&cluster, &[("directory.csv", DIRECTORY)]);
+    cluster.run_as(OPERATOR, "directory change --add directory.csv").expect_exit(0);
+    let arguments =
+        "transfer --id I-1 --from SAVEZZ00 --to CREDZZ00 --amount 20 --currency EUR --json";
+    cluster.run_as(0, arguments).expect_exit(0);
+    cluster.run_as(OPERATOR, "directory change --remove CREDZZ00 --remove SAVEZZ00").expect_exit(0);
+    assert_eq!(cluster.run_as(0, arguments).expect_json(0)["already_settled"], true);
+    cluster.run_as(0, &arguments.replace("I-1", "I-2")).expect_exit(2);
+    let connector = TestConnector::start(&cluster, 0, "");
+    let banks = json!({ "debtor": "SAVEZZ00", "creditor": "CREDZZ00" });
+    let [retry, new] =
+        ["I-1", "I-2"].map(|id| add_fields(build_transfer(id, 0, "20"), banks.clone()));
+    assert_eq!(
+        connector.post_body("/v1/transfers", &retry).expect_json(200)["already_settled"],
+        true
+    );
+    connector.post_body("/v1/batches", json!({ "transfers": [retry] })).expect_json(200);
+    connector.post_body("/v1/transfers", new).expect_json(400);
+}

@@ -78,7 +78,7 @@ fn funding_and_answers_need_the_threshold_of_operators() {
     );
 
     let order = json!({ "id": "D-1", "direction": "fund", "member": 0, "amount": "1000", "currency": "EUR" });
-    let funding = first.post_body("/v1/funding", order).expect_json(202)["proposal"].take();
+    let funding = first.post_body("/v1/funding", &order).expect_json(202)["proposal"].take();
     wait_for_items(&first, "open=true", 1);
     let answers = json!({ "answers": [{ "debtor": 0, "id": "W-1", "answer": "accept" }] });
     let propose_answer = || {
@@ -90,6 +90,14 @@ fn funding_and_answers_need_the_threshold_of_operators() {
     let refusal = second.post_body("/v1/approvals", expired).expect_json(400);
     assert!(refusal["message"].as_str().unwrap().contains("has expired"), "{refusal}");
     let answer = propose_answer();
+    let item = &wait_for_items(&first, "open=true", 1)[0];
+    let by_message = crate::examples::name_original(
+        include_str!("../../../../../examples/messages/pacs002.xml"),
+        &format!("ClrSysRef={}-{}", item["height"], item["position"]),
+    );
+    let report = first.post_body("/v1/iso20022", by_message).expect_text(200);
+    assert!(report.contains("several operators"), "{report}");
+    first.post_body("/v1/transfers/D-1/resolve", "").expect_json(400);
     let receipt = first.post_body("/v1/iso20022", CAMT050).expect_text(200);
     assert_eq!(list_texts(validate_schema(&receipt), "StsCd"), ["PDNG"]);
     let transfer: Value = list_texts(&receipt, "Proposal")[0].parse().unwrap();
@@ -100,11 +108,18 @@ fn funding_and_answers_need_the_threshold_of_operators() {
             first.post_body("/v1/approvals", &proposal).expect_json(202)["outcome"],
             "needs_approval"
         );
-        assert_eq!(
-            second.post_body("/v1/approvals", &proposal).expect_json(200)["outcome"],
-            "settled"
-        );
+        for is_repeat in [false, true] {
+            let result = second.post_body("/v1/approvals", &proposal).expect_json(200);
+            assert_eq!(result["outcome"], "settled");
+            assert_eq!(result["already_settled"], is_repeat, "{proposal}");
+        }
     }
+    assert_eq!(first.post_body("/v1/funding", order).expect_json(200)["already_settled"], true);
+    let result = first.post_body("/v1/answers", &answers).expect_json(200);
+    assert_eq!(result["results"][0]["already_settled"], true);
+    cluster
+        .run_as(OPERATOR, "fund --member 0 --id D-1 --amount 1000 --currency EUR")
+        .expect_exit(0);
     assert_eq!(submit_liquidity_transfer(&second, CAMT050), "ACSC");
     assert_eq!(submit_liquidity_transfer(&second, &CAMT050.replace("5000", "5001")), "RJCT");
     wait_for_position(&cluster, 0, ["1005980.00", "0.00"]);

@@ -4,7 +4,9 @@ mod controls;
 mod days;
 mod directory;
 mod funding;
+mod interfaces;
 mod links;
+mod proved_answers;
 mod queue;
 mod two_phase;
 

@@ -1,0 +1,130 @@
+//! Sets a member's control, so that no copy of an earlier request undoes a later one.
+//!
+//! A request has no id of its own. So the changes of each control that the client key can both set and remove
+//! take consecutive ids, which start anew in each period of ledger time. A delayed copy then finds its id in
+//! use, or expires with its period. Any other control can only get stricter, and is sent without a read.
+
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use pelham_client::{CertifiedEntry, Transfer, TransferResult};
+use pelham_iso20022::derive_custom_id;
+use pelham_types::{Control, Instruction, Kind, Outcome, TransferId};
+use tokio::time::Instant;
+
+use crate::{Ledger, OperationResult, Unavailable};
+
+/// Bounds the ids that a request reads, and keeps their entries out of the archive.
+const PERIOD_MS: u64 = 600_000;
+const LOOKUP_COUNT: u32 = 4;
+/// Up to this age, a request is concurrent with a change that was certified after its arrival, and follows it.
+/// The caller of an older one may have given up, and made that change.
+const MAX_CONCURRENT_AGE: Duration = Duration::from_secs(1);
+
+/// The position of one change among those of its control.
+#[derive(Clone, Copy)]
+struct ChangePosition {
+    period: u64,
+    index: u32,
+}
+
+/// Returns whether the client key alone can undo the control that `instruction` sets.
+pub fn is_reversible_control(instruction: &Instruction) -> bool {
+    get_sequence_name(instruction).is_some()
+}
+
+/// The names are part of a stored format.
+fn get_sequence_name(instruction: &Instruction) -> Option<&'static str> {
+    match instruction.kind {
+        Kind::SetControl { control: Control::Acceptance { .. } } => Some("acceptance"),
+        Kind::SetControl { control: Control::SignOff { .. } } => Some("sign_off"),
+        Kind::SetControl { control: Control::LowBalanceAlert } => Some("low_balance_alert"),
+        _ => None,
+    }
+}
+
+impl ChangePosition {
+    fn derive_id(self, instruction: &Instruction) -> TransferId {
+        let control = (get_sequence_name(instruction), instruction.currency.0);
+        derive_custom_id("pelham/control", &(control, self.period, self.index))
+    }
+}
+
+/// Sets the control `instruction` of a request that has arrived at `arrived_at`. It is refused if the
+/// control has been set otherwise while the request was delayed.
+pub async fn set_control(
+    ledger: &impl Ledger,
+    instruction: Instruction,
+    arrived_at: Instant,
+) -> OperationResult {
+    if !is_reversible_control(&instruction) {
+        let transfer = Transfer::from_instruction(instruction);
+        return OperationResult::Outcome(ledger.submit_transfer(transfer).await);
+    }
+    let result = set_reversible_control(ledger, instruction, arrived_at).await;
+    result.unwrap_or_else(OperationResult::from)
+}
+
+async fn set_reversible_control(
+    ledger: &impl Ledger,
+    instruction: Instruction,
+    arrived_at: Instant,
+) -> Result<OperationResult, Unavailable> {
+    let mut time_ms = ledger.fetch_recent_header().await?.time_ms;
+    let arrival_ms = time_ms.saturating_sub(arrived_at.elapsed().as_millis() as u64);
+    let mut position = ChangePosition { period: arrival_ms / PERIOD_MS, index: 0 };
+    let (transfer, mut later_change) = (Transfer::from_instruction(instruction), None);
+    loop {
+        let mut entries = find_changes(ledger, &instruction, position).await?;
+        if entries.is_empty() && position.period < time_ms / PERIOD_MS {
+            position = ChangePosition { period: position.period + 1, index: 0 };
+            continue;
+        }
+        if entries.is_empty() {
+            if let Some(entry) = later_change.take_if(|_| arrived_at.elapsed() > MAX_CONCURRENT_AGE)
+            {
+                return Ok(report_later_change(&transfer, entry));
+            }
+            let expires_at_ms = Some((position.period + 1) * PERIOD_MS - 1);
+            let attempt = Transfer { expires_at_ms, ..transfer.clone() };
+            let result =
+                ledger.submit_transfer(attempt.with_id(position.derive_id(&instruction))).await;
+            let entry = result.get_entry().ok_or(Unavailable)?.clone();
+            if entry.is_own() && entry.get_outcome() != Outcome::Expired {
+                return Ok(OperationResult::Outcome(result));
+            }
+            entries.push(entry);
+        }
+        for entry in entries {
+            position.index += 1;
+            time_ms = time_ms.max(entry.get_header().time_ms);
+            if entry.get_outcome() == Outcome::Recorded && entry.get_header().time_ms > arrival_ms {
+                later_change = Some(entry);
+            }
+        }
+    }
+}
+
+/// Returns some consecutive entries from `position` on, or none if its id is unused.
+async fn find_changes(
+    ledger: &impl Ledger,
+    instruction: &Instruction,
+    position: ChangePosition,
+) -> Result<Vec<CertifiedEntry>, Unavailable> {
+    let lookups = (position.index..position.index + LOOKUP_COUNT).map(|index| {
+        let id = ChangePosition { index, ..position }.derive_id(instruction);
+        ledger.find_entry(ledger.get_member(), id, 0)
+    });
+    Ok(try_join_all(Vec::from_iter(lookups)).await?.into_iter().map_while(|entry| entry).collect())
+}
+
+fn report_later_change(transfer: &Transfer, entry: CertifiedEntry) -> OperationResult {
+    if transfer.matches_values(&entry.get_entry().instruction) {
+        return OperationResult::Outcome(TransferResult::Certified(entry));
+    }
+    OperationResult::Refusal(format!(
+        "this request had no effect: while it was delayed, another one set the control at height {}; \
+         read the account, and send it again if it is still meant",
+        entry.get_header().height
+    ))
+}

@@ -1,0 +1,70 @@
+//! A control that was sent earlier never undoes a later one.
+
+use std::time::Duration;
+
+use pelham_payments::{OperationResult, set_control};
+use pelham_types::{Control, Instruction, Kind, Outcome, TransferId};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    fixture::{DEBTOR, Fixture},
+    memory::{MAX_COPY_DELAY, Options},
+};
+
+fn build_sign_off(is_signed_off: bool) -> Instruction {
+    Instruction::new_control(TransferId::now_v7(), Control::SignOff { is_signed_off })
+}
+
+fn set_sign_off(fixture: &Fixture, is_signed_off: bool, delay: Duration) -> OperationResult {
+    fixture.run_session(DEBTOR, async |session| {
+        set_control(session, build_sign_off(is_signed_off), Instant::now() - delay).await
+    })
+}
+
+fn is_signed_off(fixture: &Fixture) -> bool {
+    fixture.access_chain(|chain| {
+        let mut entries = chain.get_entries().iter().map(|stored| stored.get_entry());
+        let last = entries.rfind(|entry| entry.outcome == Outcome::Recorded).unwrap();
+        last.instruction.kind
+            == Kind::SetControl { control: Control::SignOff { is_signed_off: true } }
+    })
+}
+
+/// Lets `duration` pass, and then certifies a block.
+fn advance_time(fixture: &Fixture, duration: Duration) {
+    fixture.run_session(DEBTOR, async |_| sleep(duration).await);
+    fixture.access_chain(|chain| chain.fund_member(DEBTOR, 1));
+}
+
+#[test]
+fn a_late_copy_of_an_abandoned_control_has_no_effect_also_across_a_period() {
+    for seed in 0..200 {
+        let fixture = Fixture::with_options(Options { seed, ..Options::default() });
+        advance_time(&fixture, Duration::from_millis(600_000 - 2 * seed));
+        fixture.access_chain(|chain| chain.has_faults = true);
+        fixture.run_session(DEBTOR, async |session| {
+            let request = set_control(session, build_sign_off(false), Instant::now());
+            timeout(Duration::from_millis(80), request).await.ok();
+        });
+        fixture.access_chain(|chain| chain.has_faults = false);
+        for value in [false, true] {
+            set_sign_off(&fixture, value, Duration::ZERO);
+            assert_eq!(is_signed_off(&fixture), value, "seed {seed}");
+        }
+        advance_time(&fixture, 2 * MAX_COPY_DELAY);
+        assert!(is_signed_off(&fixture), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_delayed_control_applies_only_if_no_other_has_followed_its_arrival() {
+    let (fixture, second) = (Fixture::with_options(Options::default()), Duration::from_secs(1));
+    advance_time(&fixture, 10 * second);
+    set_sign_off(&fixture, true, Duration::ZERO);
+    advance_time(&fixture, 3 * second);
+    assert!(matches!(set_sign_off(&fixture, false, 5 * second), OperationResult::Refusal(_)));
+    assert!(matches!(set_sign_off(&fixture, true, 5 * second), OperationResult::Outcome(_)));
+    assert!(is_signed_off(&fixture));
+    set_sign_off(&fixture, false, 2 * second);
+    assert!(!is_signed_off(&fixture));
+}
