@@ -190,10 +190,10 @@ def check_transfer_ids(record: IdentityRecord) -> Iterator[str]:
 
 
 def check_answers(record: IdentityRecord) -> Iterator[str]:
-    """Every final answer but a refusal is that of the entry under the request's id."""
+    """Every answer but a refusal is that of its id's entry. None is pending after the faults."""
     for key, answers in record.attempts.items():
         for answer in answers:
-            if is_refusal(answer) or answer.reply.code == "PDNG":
+            if is_refusal(answer) or (answer.reply.code == "PDNG" and answer.phase != "final"):
                 continue
             entry = record.entries.get(key)
             expected = entry and compute_reply(record, answer, entry)
@@ -238,7 +238,7 @@ def must_see_entry(answer: Answer, attempts: list[Answer]) -> bool:
 def check_statuses(record: IdentityRecord) -> Iterator[str]:
     """A status is that of the payment with all stated values. No known one is reported absent."""
     for answer in record.answers:
-        if answer.action != "query" or answer.reply.code == "PDNG":
+        if answer.action != "query" or (answer.reply.code == "PDNG" and answer.phase != "final"):
             continue
         attempts = record.attempts.get(record.get_key(answer.request), [])
         if answer.reply.code == ABSENT.code and not must_see_entry(answer, attempts):

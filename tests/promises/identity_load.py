@@ -225,7 +225,7 @@ class IdentityLoad:
             self.phase = "final"
             for action in ("pay", "query"):
                 tasks = [
-                    pool.submit(self.repeat_batch, batch, action, 0, action)
+                    pool.submit(self.send_batch, batch, action, 0)
                     for batch in self.batches
                     if action == "pay" or can_query(batch[0])
                 ]

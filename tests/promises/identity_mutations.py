@@ -72,6 +72,7 @@ def mutate_answers(record: IdentityRecord) -> Iterator[Mutation]:
         ("other TxId", add_reply(settled, replace(request, transaction_id="T-2"))),
         ("AM05 without its original", add_reply(Reply("AM05"), replace(request, amount=2))),
         ("AM05 without a close", add_reply(Reply("AM05", original=original), regenerated)),
+        ("lasting PDNG", add_reply(PENDING, phase="final")),
     ]:
         yield checks.check_answers, name, mutated
 
@@ -89,6 +90,7 @@ def mutate_answers(record: IdentityRecord) -> Iterator[Mutation]:
     for name, mutated in [
         ("status by a key", add_reply(settled, regenerated, action="query")),
         ("other amount", add_reply(settled, replace(request, amount=2), action="query")),
+        ("lasting PDNG", add_reply(PENDING, action="query", phase="final")),
         ("late absence", add_reply(ABSENT, action="query")),
     ]:
         yield checks.check_statuses, name, mutated
