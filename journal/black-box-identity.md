@@ -17,7 +17,7 @@ The black-box check sent only copies of one message. No two different requests s
 | **one proxy process for the mesh, and one for each validator's TCP port** | chosen. Each uses under 8% of a core. The mesh proxy leaves the validators' TCP connections to each other intact |
 
 The first version also took PDNG in the last, fault-free pass for a violation. With 300 transactions in a message that reported 5,612
-timeouts of 3 s. A timeout is no answer, so the pass now repeats the request, and an absence has its own code.
+timeouts of 3 s. An absence has had its own code since then, and the check is [strict again](bug-loosened-checks.md).
 
 ## Results
 

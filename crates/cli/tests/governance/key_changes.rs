@@ -98,7 +98,7 @@ fn a_command_that_starts_during_a_rotation_reads_the_key_file_again() {
     test.signal_validators(Signal::STOP);
     let mut command = test.build_client_command(0, "transfer --to 1 --amount 1 --currency EUR");
     let process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    thread::sleep(Duration::from_secs(1));
+    crate::support::wait_for_tcp_socket(process.id());
     fs::write(test.get_path(KEY_FILE), new_keys).unwrap();
     test.signal_validators(Signal::CONT);
     CommandResult::from(process.wait_with_output().unwrap()).expect_exit(0);

@@ -16,7 +16,7 @@ use serde_json::json;
 use crate::{
     OPERATOR,
     connector::TestConnector,
-    support::{CommandResult, TestCluster, wait_until},
+    support::{CommandResult, TestCluster, wait_for_tcp_socket, wait_until},
 };
 
 const PACS008: &str = include_str!("../../../../examples/messages/pacs008.xml");
@@ -54,6 +54,7 @@ fn commands_that_start_in_an_outage_wait_for_the_certified_configuration() {
         let mut command = test.build_client_command(0, &format!("{arguments} --json --timeout 60"));
         command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     });
+    processes.iter().for_each(|process| wait_for_tcp_socket(process.id()));
     thread::sleep(OUTAGE);
     test.signal_validators(Signal::CONT);
     let [file, balance, transfer] =

@@ -213,6 +213,19 @@ pub fn build_command_in(directory: &Path, arguments: &str) -> Command {
     command
 }
 
+/// Waits until the process `pid` has a TCP socket. A client has then read its files.
+#[track_caller]
+pub fn wait_for_tcp_socket(pid: u32) {
+    wait_until("the process has a TCP socket", || {
+        let sockets = fs::read_to_string(format!("/proc/{pid}/net/tcp")).ok()?;
+        let inodes = sockets.lines().filter_map(|line| line.split_whitespace().nth(9));
+        let targets =
+            Vec::from_iter(inodes.map(|inode| PathBuf::from(format!("socket:[{inode}]"))));
+        let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
+        descriptors.find(|entry| fs::read_link(entry.path()).is_ok_and(|x| targets.contains(&x)))
+    });
+}
+
 /// Polls until `poll` returns a value, and panics with `description` after [`TIMEOUT`].
 #[track_caller]
 pub fn wait_until<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> T {

@@ -249,12 +249,15 @@ fn tenfold_overload_is_shed_and_latency_is_normal_two_seconds_later() {
     assert!(report.final_max_ms < 600 && report.unanswered_count == 0, "{report:?}");
 }
 
-/// Returns the result of 10 s in which all banks offer `factor` times what the executors handle: a
-/// weight of 50,000 a second, which is 47,000 transfers in full bundles.
-fn run_sustained_overload(factor: f64) -> TrafficReport {
+/// For 10 s all banks offer `factor` times what the executors handle: a weight of 50,000 a second,
+/// which is 47,000 transfers in full bundles.
+fn build_sustained_overload(factor: f64) -> Case {
     let surge = Some(Surge { bank_count: 6, factor: 10.0 * factor, period_ms: (3000.0, 13_000.0) });
-    let traffic = Traffic { surge, execution_ns_per_weight: 20_000, ..Traffic::new(5000) };
-    let report = run_case(Case::new(traffic), 0, 6, 16);
+    Case::new(Traffic { surge, execution_ns_per_weight: 20_000, ..Traffic::new(5000) })
+}
+
+fn run_sustained_overload(factor: f64) -> TrafficReport {
+    let report = run_case(build_sustained_overload(factor), 0, 6, 16);
     assert!(report.min_surge_per_second >= 47_000 * 9 / 10, "{report:?}");
     assert!(report.final_max_ms < 600 && report.unanswered_count == 0, "{report:?}");
     report
@@ -263,7 +266,7 @@ fn run_sustained_overload(factor: f64) -> TrafficReport {
 #[test]
 fn twofold_overload_settles_the_capacity_and_admits_only_what_settles_in_time() {
     let report = run_sustained_overload(2.0);
-    assert!(report.p99_ms < 2000, "{report:?}");
+    assert!(report.max_ms < 2000, "{report:?}");
 }
 
 /// The first transfers are admitted before any receipt shows the overload, so only the gateways' grants limit them.
@@ -271,6 +274,15 @@ fn twofold_overload_settles_the_capacity_and_admits_only_what_settles_in_time() 
 fn tenfold_overload_settles_the_capacity_and_starves_no_admitted_transfer() {
     let report = run_sustained_overload(10.0);
     assert!(report.p50_ms < 1500 && report.p99_ms < 2000 && report.max_ms < 3000, "{report:?}");
+}
+
+#[test]
+#[should_panic(expected = "an admitted transfer was late")]
+fn known_issue_tenfold_overload_admits_transfers_that_miss_the_deadline() {
+    for seed in 0..4 {
+        let report = run_case(build_sustained_overload(10.0), seed, 6, 16);
+        assert!(report.max_ms < 2000, "an admitted transfer was late: seed {seed}, {report:?}");
+    }
 }
 
 #[test]
