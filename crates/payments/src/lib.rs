@@ -55,7 +55,7 @@ pub use duplicates::find_duplicates;
 pub use funding::{finish_approved_action, get_reported_id, submit_funding};
 pub use heights::HeightTracker;
 pub use ledger::{Ledger, Unavailable};
-pub use link_document::{LinkDocument, TransferList};
+pub use link_document::{LinkDocument, OwnLegs, TransferList};
 pub use links::{UNSEARCHABLE_REFERENCES, get_linked_id, lookup_reference};
 pub use operation::{OperationResult, PROPOSAL_LIFETIME_MS};
 pub use resolution::{ResolveError, resolve_id};

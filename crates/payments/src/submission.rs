@@ -29,7 +29,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    HeightTracker, Ledger, Terms, TransferList, Unavailable,
+    HeightTracker, Ledger, Terms, Unavailable,
     content_queue::ContentQueue,
     legacy,
     links::find_conflicting_payment,
@@ -309,17 +309,8 @@ impl Submission {
 
     /// Submits all of `transfers`, and returns their results in the same order.
     pub async fn settle_transfers(&self, transfers: Vec<Transfer>) -> Vec<TransferResult> {
-        self.settle_list(TransferList::Separate(transfers)).await
-    }
-
-    /// Like [`Self::settle_transfers`], for transfers that may be one link.
-    pub async fn settle_list(&self, list: TransferList) -> Vec<TransferResult> {
-        let pending: Vec<_> = match list {
-            TransferList::Separate(transfers) => {
-                stream::iter(transfers).then(|item| self.start_transfer(item)).collect().await
-            }
-            TransferList::Linked(link) => Box::pin(self.start_link(link)).await,
-        };
+        let start_transfers = stream::iter(transfers).then(|item| self.start_transfer(item));
+        let pending: Vec<_> = start_transfers.collect().await;
         let results = stream::iter(pending).map(|item| self.finish_transfer(item));
         let mut results: Vec<_> =
             results.buffered(MAX_CONCURRENT_CONFLICTS).boxed().collect().await;

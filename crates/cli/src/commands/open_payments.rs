@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use pelham_client::{CertifiedEntry, TransferResult};
-use pelham_connector::http::parse_link;
+use pelham_client::{CertifiedEntry, Transfer, TransferResult};
+use pelham_connector::http::{parse_link, parse_link_retry};
 use pelham_payments::{
     Answer, OperationResult, Terms,
     open_payments::{cancel_payment, find_payment},
@@ -118,14 +118,23 @@ pub async fn submit_link(
 ) -> anyhow::Result<Exit> {
     let session = client.open_member_session().await?;
     let document = files::read_file(&file, files::MAX_PROOF_BYTES)?;
-    let transfers = parse_link(session.get_configuration(), session.member, &document)
-        .map_err(|error| session.qualify_refusal(anyhow!(error.message)))
-        .with_context(|| format!("nothing was sent because of {}", file.display()))?;
-    let ids = Vec::from_iter(transfers.get_transfers().iter().map(|transfer| transfer.id));
+    let (configuration, member) = (session.get_configuration(), session.member);
     let terms = Terms { wait: wait.to_option(), ..Terms::default() };
     let submission = session.create_settler()?.begin_submission().with_terms(terms);
     let spinner = start_spinner("waiting for the outcome of the link".into());
-    let results = submission.settle_list(transfers).await;
+    let list_ids = |legs: &[Transfer]| Vec::from_iter(legs.iter().map(|leg| leg.id));
+    let (ids, results) = match parse_link(configuration, member, &document) {
+        Ok(legs) => (list_ids(legs.get_transfers()), submission.settle_list(legs).await),
+        Err(error) => {
+            let find_retry = async {
+                let legs = parse_link_retry(configuration, member, &document)?;
+                let results = legs.find_earlier_results(&submission, 0).await?;
+                Some((list_ids(legs.get_transfers()), results))
+            };
+            (find_retry.await.ok_or_else(|| session.qualify_refusal(anyhow!(error.message))))
+                .with_context(|| format!("nothing was sent because of {}", file.display()))?
+        }
+    };
     drop(spinner);
     let mut exits = Vec::new();
     for (id, result) in ids.into_iter().zip(&results) {

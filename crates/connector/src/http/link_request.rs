@@ -1,7 +1,7 @@
 //! The JSON document of a link, which each of its debtors submits.
 
 use pelham_client::Transfer;
-use pelham_payments::{LinkDocument, TransferList};
+use pelham_payments::{LinkDocument, OwnLegs, TransferList, message::MessageLink};
 use pelham_types::{AccountId, Configuration, MAX_LINK_LEGS};
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -10,6 +10,10 @@ use super::{
     extract::{MemberName, parse_json},
     transfer_request::{RequestError, TransferRequest},
 };
+
+/// Returns the plain transfer of a leg, which is a request by its debtor.
+type LegConverter =
+    fn(&TransferRequest<'_>, &Configuration, AccountId) -> Result<Transfer, RequestError>;
 
 /// Payments that settle in one block, or not at all.
 #[derive(Deserialize, ToSchema)]
@@ -47,24 +51,59 @@ pub fn parse_link(
     member: AccountId,
     body: &[u8],
 ) -> Result<TransferList, RequestError> {
-    Ok(parse_link_document(configuration, member, body)?.build_transfers(member)?)
+    let request: LinkRequest = parse_json(body)?;
+    let document =
+        build_link_document(configuration, member, &request.legs, request.timeout_ms, convert_leg)?;
+    Ok(TransferList::Linked(document.into_own_legs(member)?.into()))
 }
 
-/// Returns the link in `body`, which is as for [`parse_link`].
-pub fn parse_link_document(
+/// Returns the legs of a link `body` that the directory refuses, for [`OwnLegs::find_earlier_results`].
+/// They must not be sent.
+pub fn parse_link_retry(
     configuration: &Configuration,
     member: AccountId,
     body: &[u8],
-) -> Result<LinkDocument, RequestError> {
-    let request: LinkRequest = parse_json(body)?;
-    build_link_document(configuration, member, &request.legs, request.timeout_ms)
+) -> Option<OwnLegs> {
+    let LinkRequest { legs, timeout_ms } = parse_json(body).ok()?;
+    let convert_retry: LegConverter =
+        |request, configuration, debtor| request.to_retry(configuration, debtor);
+    let document = build_link_document(configuration, member, &legs, timeout_ms, convert_retry);
+    document.ok()?.into_own_legs(member).ok()
 }
 
-pub(super) fn build_link_document(
+/// Returns the link in `body`, which is as for [`parse_link`], for a message of `member`.
+pub fn parse_message_link(
+    configuration: &Configuration,
+    member: AccountId,
+    body: &[u8],
+) -> Result<MessageLink, RequestError> {
+    let request: LinkRequest = parse_json(body)?;
+    build_message_link(configuration, member, &request.legs, request.timeout_ms)
+}
+
+pub(super) fn build_message_link(
     configuration: &Configuration,
     member: AccountId,
     legs: &[LegRequest],
     timeout_ms: Option<u32>,
+) -> Result<MessageLink, RequestError> {
+    let document = build_link_document(configuration, member, legs, timeout_ms, convert_leg)?;
+    document.clone().into_own_legs(member)?;
+    for (index, leg) in legs.iter().enumerate() {
+        if leg.payload_base64.is_some() && leg.find_debtor(configuration, member)? == member {
+            let remedy = "its payload is the message, so remove payload_base64";
+            return Err(format!("legs[{index}] is a transaction; {remedy}").into());
+        }
+    }
+    Ok(MessageLink::Document(document))
+}
+
+fn build_link_document(
+    configuration: &Configuration,
+    member: AccountId,
+    legs: &[LegRequest],
+    timeout_ms: Option<u32>,
+    convert: LegConverter,
 ) -> Result<LinkDocument, RequestError> {
     // Each debtor that submits the document would take such a leg for its own.
     if legs.iter().any(|leg| leg.debtor.is_some())
@@ -80,7 +119,7 @@ pub(super) fn build_link_document(
         );
     }
     let parse_leg = |(index, leg): (usize, &LegRequest)| {
-        leg.parse_leg(configuration, member).map_err(|error| RequestError {
+        leg.parse_leg(configuration, member, convert).map_err(|error| RequestError {
             message: format!("legs[{index}]: {}", error.message),
             // A newer configuration may accept the link, whose own legs are not known yet.
             unresolved_ids: error.unresolved_ids.map(|_| Vec::new()),
@@ -90,17 +129,32 @@ pub(super) fn build_link_document(
     Ok(LinkDocument::new(legs, timeout_ms)?)
 }
 
+fn convert_leg(
+    request: &TransferRequest<'_>,
+    configuration: &Configuration,
+    debtor: AccountId,
+) -> Result<Transfer, RequestError> {
+    request.to_transfer(configuration, debtor)
+}
+
 impl LegRequest {
+    fn find_debtor(
+        &self,
+        configuration: &Configuration,
+        member: AccountId,
+    ) -> Result<AccountId, RequestError> {
+        let debtor =
+            self.debtor.as_ref().map_or(Ok(member), |x| x.find_member(configuration, "debtor"));
+        debtor.map_err(|message| RequestError { message, unresolved_ids: Some(Vec::new()) })
+    }
+
     fn parse_leg(
         &self,
         configuration: &Configuration,
         member: AccountId,
+        convert: LegConverter,
     ) -> Result<(AccountId, Transfer), RequestError> {
-        let debtor = self.debtor.as_ref().map(|name| name.find_member(configuration, "debtor"));
-        let debtor = debtor
-            .transpose()
-            .map_err(|message| RequestError { message, unresolved_ids: Some(Vec::new()) })?
-            .unwrap_or(member);
+        let debtor = self.find_debtor(configuration, member)?;
         let request = TransferRequest {
             id: self.id.clone(),
             creditor: MemberName(self.creditor.0.clone()),
@@ -113,6 +167,6 @@ impl LegRequest {
             priority: None,
             timeout_ms: None,
         };
-        Ok((debtor, request.to_transfer(configuration, debtor)?))
+        Ok((debtor, convert(&request, configuration, debtor)?))
     }
 }

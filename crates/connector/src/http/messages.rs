@@ -28,7 +28,7 @@ use super::{
     error::ApiError,
     extract::{Query, parse_json},
     funding::add_approval,
-    link_request::{LegRequest, build_link_document},
+    link_request::{LegRequest, build_message_link},
     openapi::Binary,
     request_log::RequestRecord,
     uncancelable::run_uncancelable,
@@ -314,10 +314,8 @@ async fn resolve_link(
     let Some(legs) = legs else { return Ok(MessageLink::Transactions) };
     let member = service.client.get_member();
     let parse = |configuration: &Configuration| {
-        let document = build_link_document(configuration, member, &legs, None);
-        let document =
-            document.map_err(|error| error.message).and_then(|x| x.check_for_message(member));
-        document.map(MessageLink::Document).map_err(ApiError::from_invalid_request)
+        build_message_link(configuration, member, &legs, None)
+            .map_err(|error| ApiError::from_invalid_request(error.message))
     };
     service.check_configuration(parse).await
 }

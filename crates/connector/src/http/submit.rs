@@ -18,7 +18,7 @@ use super::{
     body::run_cpu_job,
     error::ApiError,
     extract::{Path, Query, parse_path_id},
-    link_request::{LinkRequest, parse_link},
+    link_request::{LinkRequest, parse_link, parse_link_retry},
     reads::add_opening,
     request_log::RequestRecord,
     transfer_request::{
@@ -269,6 +269,10 @@ async fn find_refused_results(
     body: &[u8],
 ) -> Option<Vec<(TransferId, TransferResult)>> {
     let (configuration, member) = (submission.get_configuration(), submission.get_member());
+    if let Some(legs) = run_cpu_job(body.len(), || parse_link_retry(&configuration, member, body)) {
+        let results = legs.find_earlier_results(submission, 0).await?;
+        return Some(legs.get_transfers().iter().map(|leg| leg.id).zip(results).collect());
+    }
     let transfers = run_cpu_job(body.len(), || parse_retries(&configuration, member, body))?;
     let results = find_earlier_results(submission, &transfers).await?;
     Some(transfers.iter().map(|transfer| transfer.id).zip(results).collect())

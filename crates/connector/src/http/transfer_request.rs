@@ -118,12 +118,7 @@ pub(super) fn parse_retries(
         Ok(batch) => batch.transfers,
         Err(_) => vec![parse_json(body).ok()?],
     };
-    let build_retry = |request: &TransferRequest| {
-        let debtor_name = request.debtor.as_ref().map(|name| &*name.0);
-        let parties = Parties::parse_retry(configuration, debtor_name, &request.creditor.0);
-        request.build_transfer(configuration, debtor, Ok(parties)).ok()
-    };
-    requests.iter().map(build_retry).collect()
+    requests.iter().map(|request| request.to_retry(configuration, debtor).ok()).collect()
 }
 
 impl TransferRequest<'_> {
@@ -136,6 +131,17 @@ impl TransferRequest<'_> {
             (get_routing(configuration), self.debtor.as_ref().map(|x| &*x.0));
         let parties = Parties::parse(routing, debtor, debtor_name, &self.creditor.0);
         self.build_transfer(configuration, debtor, parties)
+    }
+
+    /// Like [`Self::to_transfer`], whatever the directory has now. The transfer must not be sent.
+    pub fn to_retry(
+        &self,
+        configuration: &Configuration,
+        debtor: AccountId,
+    ) -> Result<Transfer, RequestError> {
+        let debtor_name = self.debtor.as_ref().map(|name| &*name.0);
+        let parties = Parties::parse_retry(configuration, debtor_name, &self.creditor.0);
+        self.build_transfer(configuration, debtor, Ok(parties))
     }
 
     fn build_transfer(

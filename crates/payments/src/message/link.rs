@@ -1,15 +1,14 @@
 //! The transactions of a linked message, which are sent together or not at all.
 
 use futures_util::future::{join_all, try_join_all};
-use pelham_client::TransferResult;
 use pelham_iso20022::{
     IdElement, Reason, Rejection,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{Height, Kind, TransferId};
+use pelham_types::{Height, TransferId};
 
 use super::transaction::PreparedTransaction;
-use crate::{Ledger, LinkDocument, TransferList, Unavailable};
+use crate::{Ledger, LinkDocument, OwnLegs, Unavailable, link_document::find_conflict_height};
 
 /// What the transactions of a message are linked with.
 #[derive(Clone, Debug)]
@@ -35,8 +34,8 @@ impl MessageLink {
         let Some(legs) = legs.collect::<Option<Vec<_>>>() else {
             return refuse_with_invalid_legs(ledger, element, transactions).await;
         };
-        let statuses = match self.build_transfers(ledger, &legs) {
-            Ok(transfers) => submit_legs(ledger, &legs, transfers).await,
+        let statuses = match self.build_own_legs(ledger, &legs) {
+            Ok(own_legs) => submit_legs(ledger, &legs, &own_legs).await,
             Err(detail) => {
                 let refusals = legs
                     .iter()
@@ -47,11 +46,7 @@ impl MessageLink {
         legs.into_iter().zip(statuses).map(|(leg, status)| unwrap_status(leg, status)).collect()
     }
 
-    fn build_transfers(
-        &self,
-        ledger: &impl Ledger,
-        legs: &[Leg<'_>],
-    ) -> Result<TransferList, String> {
+    fn build_own_legs(&self, ledger: &impl Ledger, legs: &[Leg<'_>]) -> Result<OwnLegs, String> {
         if legs.iter().any(|(item, _)| item.transaction.scheme_request.is_instant) {
             return Err(
                 "an INST transaction needs its creditor's answer, and cannot be linked".into()
@@ -68,7 +63,7 @@ impl MessageLink {
                 stated.replace_own_legs(member, transfers.collect(), timeout_ms)
             }
         };
-        document?.build_transfers(member)
+        document?.into_own_legs(member)
     }
 }
 
@@ -91,52 +86,29 @@ fn unwrap_status(
 async fn submit_legs(
     ledger: &impl Ledger,
     legs: &[Leg<'_>],
-    transfers: TransferList,
+    own_legs: &OwnLegs,
 ) -> Vec<Result<TransactionStatus, Unavailable>> {
-    let starts = Vec::from_iter(legs.iter().map(|(item, _)| item.wait_for_start(ledger)));
-    if try_join_all(starts).await.is_err() {
+    let submit = async {
+        try_join_all(Vec::from_iter(legs.iter().map(|(item, _)| item.wait_for_start(ledger))))
+            .await?;
+        let results = own_legs.submit_legs(ledger).await;
+        let Some(height) = find_conflict_height(&results) else { return Ok((results, None)) };
+        own_legs.find_earlier_entries(ledger, height).await.map(|entries| (results, entries))
+    };
+    let Ok((results, earlier_entries)) = submit.await else {
         return legs.iter().map(|_| Err(Unavailable)).collect();
-    }
-    let results = match transfers {
-        TransferList::Separate(transfers) => {
-            join_all(Vec::from_iter(transfers.into_iter().map(|x| ledger.submit_transfer(x)))).await
+    };
+    if let Some(entries) = earlier_entries {
+        let reports =
+            legs.iter().zip(entries).map(|((item, id), x)| item.report_entry(ledger, *id, x));
+        let statuses = join_all(Vec::from_iter(reports)).await;
+        if statuses.iter().flatten().all(|status| status.original.is_none()) {
+            return statuses;
         }
-        TransferList::Linked(link) => {
-            let results = ledger.submit_link(link).await;
-            if let Some(statuses) = report_earlier_link(ledger, legs, &results).await {
-                return statuses;
-            }
-            results
-        }
-    };
-    let reports = legs.iter().zip(results);
-    join_all(Vec::from_iter(reports.map(|((item, id), x)| item.report_result(ledger, *id, x))))
-        .await
-}
-
-/// Returns the statuses of an earlier link of exactly these transactions, if `results` conflict with one.
-/// A link's digest covers its creditors, which the same agents name only until the directory changes.
-async fn report_earlier_link(
-    ledger: &impl Ledger,
-    legs: &[Leg<'_>],
-    results: &[TransferResult],
-) -> Option<Vec<Result<TransactionStatus, Unavailable>>> {
-    let get_conflict = |result: &TransferResult| match result {
-        TransferResult::Conflict(entry) => Some(entry.clone()),
-        _ => None,
-    };
-    let entries = results.iter().map(get_conflict).collect::<Option<Vec<_>>>()?;
-    let kind @ Kind::LinkedTransfer { link } = entries[0].get_entry().instruction.kind else {
-        return None;
-    };
-    if usize::from(link.leg_count) != legs.len()
-        || entries.iter().any(|entry| entry.get_entry().instruction.kind != kind)
-    {
-        return None;
     }
-    let reports = legs.iter().zip(entries).map(|((item, id), x)| item.report_entry(ledger, *id, x));
-    let statuses = join_all(Vec::from_iter(reports)).await;
-    statuses.iter().flatten().all(|status| status.original.is_none()).then_some(statuses)
+    let reports =
+        legs.iter().zip(results).map(|((item, id), x)| item.report_result(ledger, *id, x));
+    join_all(Vec::from_iter(reports)).await
 }
 
 /// An earlier copy may have been sent while all legs were valid. So a valid leg is rejected only once

@@ -1,6 +1,6 @@
 //! The transactions of a linked message get their statuses together, under the terms of one document.
 
-use pelham_client::Transfer;
+use pelham_client::{Transfer, TransferResult};
 use pelham_payments::{
     Ledger, LinkDocument,
     message::{MessageLink, PreparedMessage},
@@ -92,8 +92,42 @@ fn documents_deadline_and_timeout_apply_to_a_transaction() {
         };
         assert_eq!(deadline_ms, now_ms + 3000);
     }
-    let other_amount =
-        MessageLink::Document(build_trade(Transfer { amount: 1, ..own_leg.clone() }, None));
+    let other_amount = MessageLink::Document(build_trade(Transfer { amount: 1, ..own_leg }, None));
     assert_eq!(submit_linked(&Fixture::new(Uetr), PACS008, other_amount), "RJCT ED05");
-    assert!(build_trade(own_leg.with_payload("x"), None).check_for_message(DEBTOR).is_err());
+}
+
+/// Submits the legs of `member`, and returns whether each is certified.
+fn submit_legs(fixture: &Fixture, member: AccountId, legs: &[(AccountId, Transfer)]) -> Vec<bool> {
+    let own_legs = LinkDocument::new(legs.to_vec(), None).unwrap().into_own_legs(member).unwrap();
+    let results = fixture.run_session(member, async |session| own_legs.settle_legs(session).await);
+    results.iter().map(|result| matches!(result, TransferResult::Certified(_))).collect()
+}
+
+#[test]
+fn document_keeps_its_results_only_if_the_changed_creditor_is_indirect() {
+    let fixture = Fixture::new(Uetr);
+    for other_debtor in [DEBTOR, CREDITOR] {
+        let indirect =
+            Transfer { has_indirect_creditor: true, ..Transfer::new(AccountId(2), EUR, 5) };
+        let mut legs = [(other_debtor, indirect), (DEBTOR, Transfer::new(CREDITOR, EUR, 7))];
+        let assert_results = |legs: &[_], is_certified| {
+            for member in [DEBTOR, other_debtor] {
+                let results = submit_legs(&fixture, member, legs);
+                assert!(
+                    results.iter().all(|result| *result == is_certified),
+                    "{results:?}: {legs:?}"
+                );
+            }
+        };
+        submit_legs(&fixture, other_debtor, &legs);
+        assert_results(&legs, true);
+        legs[0].1.creditor = AccountId(3);
+        assert_results(&legs, true);
+        let mut other_amount = legs.clone();
+        other_amount[0].1.amount = 6;
+        assert_results(&other_amount, false);
+        legs[0].1.has_indirect_creditor = false;
+        assert_results(&legs, false);
+    }
+    assert_eq!(fixture.get_net_paid_amount(), 5 + 2 * 7);
 }

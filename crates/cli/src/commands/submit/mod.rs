@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use futures_util::{FutureExt, StreamExt, stream};
 use pelham_client::ReadError;
-use pelham_connector::http::parse_link_document;
+use pelham_connector::http::parse_message_link;
 use pelham_payments::message::MessageLink;
 use pelham_payments::{
     OutcomeCounts, Settler, Submission, Terms,
@@ -137,10 +137,7 @@ fn link_messages(
 ) -> anyhow::Result<()> {
     let read_link = |path: &Path| {
         let document = files::read_file(path, files::MAX_PROOF_BYTES)?;
-        parse_link_document(session.get_configuration(), session.member, &document)
-            .and_then(|document| {
-                Ok(MessageLink::Document(document.check_for_message(session.member)?))
-            })
+        parse_message_link(session.get_configuration(), session.member, &document)
             .map_err(|error| session.qualify_refusal(anyhow!(error.message)))
             .with_context(|| format!("nothing was sent because of {}", path.display()))
     };

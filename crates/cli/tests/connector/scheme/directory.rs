@@ -113,6 +113,10 @@ fn a_retry_keeps_its_outcome_after_its_banks_have_left_the_directory() {
     let arguments =
         "transfer --id I-1 --from SAVEZZ00 --to CREDZZ00 --amount 20 --currency EUR --json";
     cluster.run_as(0, arguments).expect_exit(0);
+    let indirect = add_fields(build_transfer("L-1", 0, "5"), json!({ "creditor": "CREDZZ00" }));
+    let link = json!({ "legs": [indirect, build_transfer("L-2", 2, "5")] }).to_string();
+    write_files(&cluster, &[("link.json", &link)]);
+    cluster.run_as(0, "link link.json").expect_exit(0);
     cluster.run_as(OPERATOR, "directory change --remove CREDZZ00 --remove SAVEZZ00").expect_exit(0);
     assert_eq!(cluster.run_as(0, arguments).expect_json(0)["already_settled"], true);
     cluster.run_as(0, &arguments.replace("I-1", "I-2")).expect_exit(2);
@@ -126,4 +130,8 @@ fn a_retry_keeps_its_outcome_after_its_banks_have_left_the_directory() {
     );
     connector.post_body("/v1/batches", json!({ "transfers": [retry] })).expect_json(200);
     connector.post_body("/v1/transfers", new).expect_json(400);
+    cluster.run_as(0, "link link.json").expect_exit(0);
+    let response = connector.post_body("/v1/links", &link).expect_json(200);
+    assert_eq!(list_fields(response["results"].as_array().unwrap(), "outcome"), ["settled"; 2]);
+    connector.post_body("/v1/links", link.replace("L-2", "L-3")).expect_json(400);
 }

@@ -75,6 +75,9 @@ fn a_message_is_one_leg_of_a_link_with_another_debtor() {
     let link = LINK.replace("FX-1-EUR", crate::UETR).replace("1000.00", "125.50");
     let request =
         add_fields(serde_json::from_str(&link).unwrap(), json!({ "xml": crate::PACS008 }));
+    let mut with_payload = request.clone();
+    with_payload["legs"][0]["payload_base64"] = "cmVudA==".into();
+    connector.post_body("/v1/messages", &with_payload).expect_json(400);
     assert_eq!(
         connector.post_body("/v1/messages?wait=false", &request).expect_json(200)["group_status"],
         "ACSP"

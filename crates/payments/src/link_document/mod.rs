@@ -1,9 +1,17 @@
-//! The terms of a link, which mean the same to each of its debtors, and a debtor's part of them.
+//! The terms of a link, which mean the same to each of its debtors.
 
-use pelham_client::{LinkedTransfers, Mode, Transfer};
+mod own_legs;
+
+use pelham_client::{LinkedTransfers, Mode, Transfer, TransferResult};
 use pelham_types::{AccountId, Link, LinkLeg, MAX_LINK_LEGS};
 
-use crate::terms::{check_timeout, select_waiting_timeout};
+use self::own_legs::LegTransfers;
+pub use self::own_legs::OwnLegs;
+pub(crate) use self::own_legs::find_conflict_height;
+use crate::{
+    Submission,
+    terms::{check_timeout, select_waiting_timeout},
+};
 
 /// The checked legs of one link, of all debtors.
 #[derive(Clone, Debug)]
@@ -17,10 +25,10 @@ pub struct LinkDocument {
 /// The transfers of one request.
 #[derive(Clone, Debug)]
 pub enum TransferList {
-    /// The ledger executes each by itself. That includes the reserved legs of a link of several debtors.
+    /// The ledger executes each by itself.
     Separate(Vec<Transfer>),
-    /// The legs of a link of one debtor.
-    Linked(LinkedTransfers),
+    /// The member's legs of a link.
+    Linked(Box<OwnLegs>),
 }
 
 impl LinkDocument {
@@ -34,15 +42,6 @@ impl LinkDocument {
             )
         })?;
         Ok(Self { legs, link, timeout_ms })
-    }
-
-    /// Refuses a document whose legs of `member` cannot be the transactions of a message.
-    pub fn check_for_message(self, member: AccountId) -> Result<Self, String> {
-        if self.list_own_legs(member)?.iter().any(|leg| !leg.payload.is_empty()) {
-            let remedy = "its payload is the message, so remove payload_base64";
-            return Err(format!("a leg of member {member} has a payload; {remedy}"));
-        }
-        Ok(self)
     }
 
     /// Returns this link with `transfers` as the legs of `member`. Of two deadlines or timeouts, the
@@ -68,7 +67,7 @@ impl LinkDocument {
     }
 
     /// Returns the legs that `member` pays, in the document's order.
-    pub fn build_transfers(&self, member: AccountId) -> Result<TransferList, String> {
+    pub fn into_own_legs(self, member: AccountId) -> Result<OwnLegs, String> {
         let own_legs = self.list_own_legs(member)?;
         // A longer payload could keep the legs from sharing a bundle.
         let limit = Transfer::get_max_linked_payload_bytes(self.link);
@@ -77,8 +76,8 @@ impl LinkDocument {
             return Err(format!("a leg's payload has {length} bytes; {limit}"));
         }
         if own_legs.len() == self.legs.len() {
-            let link = LinkedTransfers::new(member, own_legs);
-            return link.map(TransferList::Linked).map_err(|error| error.to_string());
+            let link = LinkedTransfers::new(member, own_legs).map_err(|error| error.to_string())?;
+            return Ok(OwnLegs { document: self, transfers: LegTransfers::Immediate(link) });
         }
         let terms = list_terms(&self.legs);
         let build_reservation = |transfer: Transfer| {
@@ -88,7 +87,9 @@ impl LinkDocument {
             let transfer = transfer.with_mode(Mode::TwoPhase, timeout_ms);
             transfer.with_kind(kind.expect("the transfer is a leg"))
         };
-        Ok(TransferList::Separate(own_legs.into_iter().map(build_reservation).collect()))
+        let transfers =
+            LegTransfers::Reserved(own_legs.into_iter().map(build_reservation).collect());
+        Ok(OwnLegs { document: self, transfers })
     }
 
     fn list_own_legs(&self, member: AccountId) -> Result<Vec<Transfer>, String> {
@@ -106,7 +107,17 @@ impl TransferList {
     pub fn get_transfers(&self) -> &[Transfer] {
         match self {
             Self::Separate(transfers) => transfers,
-            Self::Linked(link) => link.get_legs(),
+            Self::Linked(legs) => legs.get_transfers(),
+        }
+    }
+}
+
+impl Submission {
+    /// Submits all of `list`, and returns the results in its order.
+    pub async fn settle_list(&self, list: TransferList) -> Vec<TransferResult> {
+        match list {
+            TransferList::Separate(transfers) => self.settle_transfers(transfers).await,
+            TransferList::Linked(legs) => Box::pin(legs.settle_legs(self)).await,
         }
     }
 }

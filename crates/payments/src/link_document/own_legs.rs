@@ -1,0 +1,116 @@
+//! One debtor's part of a link: its submission, and the results of a retry.
+
+use futures_util::future::{join_all, try_join_all};
+use pelham_client::{CertifiedEntry, LinkedTransfers, Transfer, TransferResult};
+use pelham_types::{Height, Kind, Link, LinkLeg};
+
+use super::{LinkDocument, list_terms};
+use crate::{Ledger, Unavailable, links::find_conflicting_payment};
+
+/// The legs of a link that one debtor pays, in the document's order.
+#[derive(Clone, Debug)]
+pub struct OwnLegs {
+    pub(super) document: LinkDocument,
+    pub(super) transfers: LegTransfers,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum LegTransfers {
+    /// All legs of the link.
+    Immediate(LinkedTransfers),
+    /// The link has other debtors. The ledger executes each of these by itself.
+    Reserved(Vec<Transfer>),
+}
+
+impl OwnLegs {
+    /// Returns the transfers, in the order of their results.
+    pub fn get_transfers(&self) -> &[Transfer] {
+        match &self.transfers {
+            LegTransfers::Immediate(link) => link.get_legs(),
+            LegTransfers::Reserved(transfers) => transfers,
+        }
+    }
+
+    /// Submits the legs, and returns their results. A conflict holds the other payment.
+    pub async fn settle_legs(&self, ledger: &impl Ledger) -> Vec<TransferResult> {
+        let results = self.submit_legs(ledger).await;
+        if let Some(height) = find_conflict_height(&results)
+            && let Some(earlier) = self.find_earlier_results(ledger, height).await
+        {
+            return earlier;
+        }
+        let results = results.into_iter().map(|result| find_conflicting_payment(ledger, result));
+        join_all(Vec::from_iter(results)).await
+    }
+
+    /// Returns the results as of `min_height`, if the member has submitted this link under any directory.
+    /// It sends nothing.
+    pub async fn find_earlier_results(
+        &self,
+        ledger: &impl Ledger,
+        min_height: Height,
+    ) -> Option<Vec<TransferResult>> {
+        let legs = self.get_transfers();
+        let Ok(entries) = self.find_earlier_entries(ledger, min_height).await else {
+            return Some(vec![TransferResult::Unknown; legs.len()]);
+        };
+        let comparisons = legs.iter().zip(entries?).map(|(leg, entry)| async move {
+            let leg = leg.clone().with_kind(entry.get_entry().instruction.kind);
+            match ledger.compare_entry(&leg, entry).await {
+                TransferResult::Conflict(_) => Err(()),
+                result => Ok(find_conflicting_payment(ledger, result).await),
+            }
+        });
+        try_join_all(Vec::from_iter(comparisons)).await.ok()
+    }
+
+    pub(crate) async fn submit_legs(&self, ledger: &impl Ledger) -> Vec<TransferResult> {
+        match &self.transfers {
+            LegTransfers::Immediate(link) => ledger.submit_link(link.clone()).await,
+            LegTransfers::Reserved(transfers) => {
+                let results = transfers.iter().map(|leg| ledger.submit_transfer(leg.clone()));
+                join_all(Vec::from_iter(results)).await
+            }
+        }
+    }
+
+    /// Returns the entries of the legs, if they belong to a link that differs only in creditors:
+    /// those of the member's legs, which the caller must compare, and indirect ones. A link's digest covers
+    /// the member that settled for an indirect participant at the time of its submission.
+    pub(crate) async fn find_earlier_entries(
+        &self,
+        ledger: &impl Ledger,
+        min_height: Height,
+    ) -> Result<Option<Vec<CertifiedEntry>>, Unavailable> {
+        let legs = &self.document.legs;
+        let lookups =
+            legs.iter().map(|(debtor, leg)| ledger.find_entry(*debtor, leg.id, min_height));
+        let entries = try_join_all(Vec::from_iter(lookups)).await?;
+        let (mut terms, mut own_entries): (Vec<LinkLeg>, _) = (list_terms(legs), Vec::new());
+        for ((terms, (debtor, leg)), entry) in terms.iter_mut().zip(legs).zip(entries) {
+            let (Some(entry), is_own) = (entry, *debtor == ledger.get_member()) else { continue };
+            if is_own || leg.has_indirect_creditor {
+                terms.creditor = entry.get_entry().instruction.creditor;
+            }
+            own_entries.extend(is_own.then_some(entry));
+        }
+        let earlier_link = Link::new(&terms);
+        let is_leg = |entry: &CertifiedEntry| match entry.get_entry().instruction.kind {
+            Kind::LinkedTransfer { link } | Kind::LinkedReservation { link, .. } => {
+                Some(link) == earlier_link
+            }
+            _ => false,
+        };
+        let is_repeat =
+            own_entries.len() == self.get_transfers().len() && own_entries.iter().all(is_leg);
+        Ok(is_repeat.then_some(own_entries))
+    }
+}
+
+/// Returns the greatest height of the entries of `results`, if all are conflicts.
+pub(crate) fn find_conflict_height(results: &[TransferResult]) -> Option<Height> {
+    results.iter().try_fold(0, |height, result| match result {
+        TransferResult::Conflict(entry) => Some(entry.get_header().height.max(height)),
+        _ => None,
+    })
+}
