@@ -94,5 +94,5 @@ A block that was proposed before the halt still settles late, and so does a Byza
 ## Expiry times from before a reset
 
 A test reproduced that funding which was proposed with `--valid-hours 1` while ledger time was a day ahead stayed valid for 25 hours after the reset, and settled.
-`approve` now refuses a proposal whose header is below a decrease of ledger time. The ledger does not enforce that, because a bundle does not sign the time from which its expiry counts.
+`approve` now refuses a proposal whose header is below a decrease of ledger time. The ledger enforces that [from rule version 5](bug-approval-outlives-time-reset.md).
 For the same reason a transfer's default lifetime is not shortened. An explicit deadline is signed as it is given, so no reset moves it.

@@ -40,7 +40,8 @@ pub struct Authority {
 pub struct Approval {
     /// The approver's key.
     pub key: PublicKey,
-    /// Its signature on [`Approval::hash_content`] or [`Approval::hash_controls`].
+    /// Its signature on [`Approval::hash_content`] or [`Approval::hash_controls`], after
+    /// [`Configuration::bind_approval`].
     pub signature: Signature,
 }
 
@@ -123,6 +124,12 @@ impl Authority {
 }
 
 impl Configuration {
+    /// Returns what an approver signs for the digest `content`. Each time reset changes it.
+    pub fn bind_approval(&self, content: Digest) -> Digest {
+        let bind_height = |height| hash_value("pelham/approval-after-reset", &(content, height));
+        self.time_reset_height.map_or(content, bind_height)
+    }
+
     /// Returns the key under which `bundle`'s signature is verified.
     pub fn get_signing_key(&self, bundle: &Bundle) -> Option<PublicKey> {
         if let Some(authority) = &bundle.authority {
@@ -150,8 +157,12 @@ impl Configuration {
         let Bundle { debtor, expires_at_ms, instructions, authority, .. } = bundle;
         let administrators = self.get_account(*debtor).and_then(|x| x.administrators.as_ref());
         administrators.zip(authority.as_ref()).is_some_and(|(administrators, authority)| {
-            let message =
-                Approval::hash_controls(network_id, *debtor, *expires_at_ms, instructions);
+            let message = self.bind_approval(Approval::hash_controls(
+                network_id,
+                *debtor,
+                *expires_at_ms,
+                instructions,
+            ));
             let find_approval =
                 |key: &PublicKey| authority.approvals.iter().find(|x| x.key == *key);
             let threshold = usize::from(administrators.threshold);
@@ -179,12 +190,12 @@ impl Configuration {
             .filter(|approval| keys.insert(approval.key))
             .take(required_count)
             .collect();
-        let message = Approval::hash_content(
+        let message = self.bind_approval(Approval::hash_content(
             network_id,
             bundle.expires_at_ms,
             bundle.skip_funding_marker(block_version),
             bundle.get_operation().is_some(),
-        );
+        ));
         let is_approved = approvals.len() == required_count
             && approvals.iter().all(|approval| approval.is_valid(&message));
         is_approved.then_some(()).ok_or(AuthorityError::TooFewApprovals(self.operator_threshold))

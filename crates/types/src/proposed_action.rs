@@ -121,8 +121,12 @@ impl ProposedAction {
         }
     }
 
-    /// Returns the message that approvers sign.
-    pub fn compute_digest(&self, network_id: &Digest) -> Digest {
+    /// Returns the message that approvers sign under `configuration`.
+    pub fn compute_digest(&self, network_id: &Digest, configuration: &Configuration) -> Digest {
+        configuration.bind_approval(self.hash_content(network_id))
+    }
+
+    fn hash_content(&self, network_id: &Digest) -> Digest {
         if let Action::Control { member, .. } = self.action {
             let instructions = [self.to_instruction()];
             return Approval::hash_controls(network_id, member, self.expires_at_ms, &instructions);
@@ -136,9 +140,14 @@ impl ProposedAction {
     }
 
     /// Adds or replaces the approval of `signing_key`.
-    pub fn add_approval(&mut self, network_id: &Digest, signing_key: &SigningKey) {
+    pub fn add_approval(
+        &mut self,
+        network_id: &Digest,
+        configuration: &Configuration,
+        signing_key: &SigningKey,
+    ) {
         let key = signing_key.get_public_key();
-        let signature = signing_key.sign(&self.compute_digest(network_id));
+        let signature = signing_key.sign(&self.compute_digest(network_id, configuration));
         self.insert_approval(Approval { key, signature });
     }
 
@@ -150,7 +159,7 @@ impl ProposedAction {
 
     /// Keeps one valid approval of each current approver, and drops all others.
     pub fn retain_valid_approvals(&mut self, network_id: &Digest, configuration: &Configuration) {
-        let message = self.compute_digest(network_id);
+        let message = self.compute_digest(network_id, configuration);
         let find_approval = |key| {
             self.approvals
                 .iter()

@@ -50,7 +50,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let config = ClientConfig::load(&arguments.client.config)?;
     let network = load_network(&config.genesis_file)?;
     let mut file = ProposalFile::load(&arguments.file, &network)?;
-    let (report, digest) = (file.build_report()?, file.proposed.compute_digest(&network.id));
+    let (report, digest) = (file.build_report()?, file.compute_digest());
     ensure!(
         arguments.digest.is_none_or(|expected| expected == digest),
         "the proposal's digest is {digest}, which differs from --digest; nothing was signed"
@@ -84,13 +84,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let configuration = session.get_configuration();
     file.proposed.retain_valid_approvals(&network.id, configuration);
     if find_entry(&session, file.proposed.to_instruction().id).await?.is_none() {
+        file.check_time_reset(&session).await?;
         let (count, threshold) =
             (file.proposed.approvals.len(), file.proposed.action.list_approvers(configuration).1);
         ensure!(
             count >= threshold.into(),
             "the approvers' keys have changed: {count} of the approvals still count, and {threshold} are needed"
         );
-        file.check_time_reset(&session).await?;
         file.check_spare_key(configuration)?;
         file.check_moved_validators(configuration)?;
         file.check_reopened_account(configuration)?;

@@ -102,7 +102,7 @@ impl ProposalFile {
         proposed.retain_valid_approvals(&network.id, &certified.configuration);
         let parts = proposed.split_parts();
         let has_same_approvers = |(part, approvals): (&ProposedAction, &Vec<Approval>)| {
-            let digest = part.compute_digest(&network.id);
+            let digest = part.compute_digest(&network.id, &certified.configuration);
             let has_signed = |key| approvals.iter().any(|x| x.key == key && x.is_valid(&digest));
             approvals.len() == proposed.approvals.len()
                 && proposed.approvals.iter().all(|x| has_signed(x.key))
@@ -139,7 +139,8 @@ impl ProposalFile {
         })?;
         let signer = Signer::new(key);
         let approve = async |proposed: &mut ProposedAction| {
-            let signature = signer.sign_digest(&proposed.compute_digest(&self.network_id)).await?;
+            let digest = proposed.compute_digest(&self.network_id, &self.certified.configuration);
+            let signature = signer.sign_digest(&digest).await?;
             proposed.insert_approval(Approval { key: key.get_public_key(), signature });
             anyhow::Ok(())
         };
@@ -169,17 +170,18 @@ impl ProposalFile {
         Ok(())
     }
 
-    /// Fails if a reset has lowered ledger time since the proposal, whose expiry time counts from the
+    /// Fails if ledger time was reset since the proposal, whose expiry time counts from the
     /// discarded time, and so is later than `--valid-hours` allowed.
     pub async fn check_time_reset(&self, session: &Session) -> anyhow::Result<()> {
         let proposal_height = self.certified.proof.header.height;
         let options = ReadOptions { validator: None, min_height: proposal_height };
         let current = session.client.fetch_configuration(options).await;
-        let rules = current.map_err(convert_read_error)?.state_proof.state.rules;
+        let current = current.map_err(convert_read_error)?;
+        let rules = current.state_proof.state.rules;
         let decrease_height = rules.and_then(|it| it.time_decrease_heights.last().copied());
         ensure!(
-            decrease_height.is_none_or(|height| height <= proposal_height),
-            "ledger time was reset after this proposal, so its expiry time {} counts from a wrong \
+            decrease_height.max(current.configuration.time_reset_height) <= Some(proposal_height),
+            "ledger time was reset after this proposal, so its expiry time {} may count from a wrong \
              time; nothing was submitted; propose the action again",
             format_time(self.proposed.expires_at_ms)
         );
@@ -271,6 +273,11 @@ impl ProposalFile {
         Some(operation.get_base())
     }
 
+    /// Returns the message that the approvers sign.
+    pub fn compute_digest(&self) -> Digest {
+        self.proposed.compute_digest(&self.network_id, &self.certified.configuration)
+    }
+
     pub fn has_all_approvals(&self) -> bool {
         self.proposed.approvals.len()
             >= self.proposed.action.list_approvers(&self.certified.configuration).1.into()
@@ -292,7 +299,7 @@ impl ProposalFile {
             reference: proposed.reference.clone(),
             id: proposed.to_instruction().id,
             expires_at: format_time(proposed.expires_at_ms),
-            digest: proposed.compute_digest(&self.network_id),
+            digest: self.compute_digest(),
             approved_by: proposed.approvals.iter().map(|approval| approval.key).collect(),
             required_approvals: proposed.action.list_approvers(configuration).1,
         })

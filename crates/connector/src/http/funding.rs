@@ -127,7 +127,8 @@ pub(super) async fn approve_proposal(
     proposal.retain_valid_approvals(&client.get_network().id, &configuration);
     if proposal.approvals.len() < approval_count {
         return Err(refuse(
-            "an approval is not a current operator key's signature on this content",
+            "an approval is not a current operator key's signature on this content, or precedes a \
+             time reset",
         ));
     }
     add_approval(&service, &mut proposal).await?;
@@ -148,8 +149,9 @@ pub(super) async fn add_approval(
     proposal: &mut ProposedAction,
 ) -> Result<(), ApiError> {
     let signer = service.client.get_signer();
-    let signature =
-        signer.sign_digest(&proposal.compute_digest(&service.client.get_network().id)).await;
+    let (network, configuration) =
+        (service.client.get_network(), service.client.get_configuration());
+    let signature = signer.sign_digest(&proposal.compute_digest(&network.id, &configuration)).await;
     let signature = signature.map_err(|error| ApiError::from_unavailable(error.to_string()))?;
     proposal.insert_approval(Approval { key: signer.get_public_key(), signature });
     Ok(())

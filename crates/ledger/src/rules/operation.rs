@@ -20,9 +20,12 @@ impl<Index> BlockContext<'_, Index> {
                     || self.accounts.get_account(member).open_payment_count > 0
             },
         };
-        let Ok(next) = self.configuration.apply_operation(operation, &context) else {
+        let Ok(mut next) = self.configuration.apply_operation(operation, &context) else {
             return Outcome::InvalidOperation;
         };
+        if self.has_version_5() && matches!(operation, Operation::ResetLedgerTime) {
+            next.time_reset_height = Some(self.block.round);
+        }
         *self.configuration = Arc::new(next);
         self.extend_accounts();
         self.add_operation_terminations(operation);

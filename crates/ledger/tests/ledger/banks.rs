@@ -20,7 +20,7 @@ pub const RESERVED: Kind = Kind::Reservation { deadline_ms: START_MS + 10_000 };
 pub struct Banks {
     pub fixture: Fixture,
     pub time_ms: u64,
-    bundles: Vec<Bundle>,
+    pub bundles: Vec<Bundle>,
     last_id: u128,
     /// The key of each member that has had a new one.
     keys: BTreeMap<u16, PublicKey>,

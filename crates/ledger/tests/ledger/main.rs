@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod approvals;
 mod banks;
 mod budgets;
 mod checks;

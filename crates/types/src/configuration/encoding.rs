@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Account, Configuration, Cutover, Directory};
 use crate::{
-    AccountId, Administrators, EncryptionKeys, FIRST_RULE_VERSION, IdElements, RuleVersion,
+    AccountId, Administrators, EncryptionKeys, FIRST_RULE_VERSION, Height, IdElements, RuleVersion,
 };
 
 /// Precedes an encoding with extensions. Any other starts with the length of the network's name.
@@ -28,6 +28,7 @@ enum Extension {
     Cutovers(Vec<Cutover>),
     Directory(Directory),
     EncryptionKeys(EncryptionKeys),
+    TimeResetHeight(Height),
 }
 
 impl Configuration {
@@ -46,6 +47,7 @@ impl Configuration {
             (!self.directory.is_empty()).then(|| Extension::Directory(self.directory.clone())),
             (!self.encryption_keys.is_empty())
                 .then(|| Extension::EncryptionKeys(self.encryption_keys.clone())),
+            self.time_reset_height.map(Extension::TimeResetHeight),
         ];
         extensions.into_iter().flatten().collect()
     }
@@ -87,6 +89,7 @@ impl Configuration {
                     account.open_payment_limit = Some(*value)
                 })?;
             }
+            Extension::TimeResetHeight(height) => self.time_reset_height = Some(*height),
             Extension::Cutovers(cutovers) => self.cutovers.clone_from(cutovers),
             Extension::Directory(directory) => self.directory = directory.clone(),
         }
@@ -108,6 +111,7 @@ impl Configuration {
             encryption_keys: EncryptionKeys::new(),
             cutovers: Vec::new(),
             directory: Directory::default(),
+            time_reset_height: None,
             caches: Default::default(),
         })
     }
@@ -134,6 +138,7 @@ impl BorshSerialize for Configuration {
             encryption_keys: _,
             cutovers: _,
             directory: _,
+            time_reset_height: _,
             caches: _,
         } = self;
         (network_name, height, currencies, members, operator_keys).serialize(writer)?;

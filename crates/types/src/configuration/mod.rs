@@ -72,6 +72,10 @@ pub struct Configuration {
     /// The indirect participants.
     #[serde(default, skip_serializing_if = "Directory::is_empty")]
     pub directory: Directory,
+    /// The height of the last [`ResetLedgerTime`](crate::Operation::ResetLedgerTime) under rule version 5
+    /// or later. Approvals sign it, because an earlier one's expiry time counts from a discarded time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_reset_height: Option<Height>,
     /// The index of names, and the parts of the encoding.
     #[serde(skip)]
     pub caches: ConfigurationCaches,
@@ -154,6 +158,7 @@ impl Configuration {
             encryption_keys: genesis.encryption_keys.clone(),
             cutovers: Vec::new(),
             directory: Directory::default(),
+            time_reset_height: None,
             caches: ConfigurationCaches::default(),
         }
     }

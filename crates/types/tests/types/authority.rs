@@ -32,9 +32,10 @@ fn propose_action(action: Action) -> ProposedAction {
 
 fn propose_funding(network_id: &Digest, approvers: &[u8]) -> ProposedAction {
     let action = Action::Fund { member: AccountId(1), currency: CurrencyCode(*b"EUR"), amount: 5 };
+    let configuration = create_network().genesis_configuration;
     let sign_action = |seed: &u8| {
         let mut proposed = propose_action(action.clone());
-        proposed.add_approval(network_id, &create_key(*seed));
+        proposed.add_approval(network_id, &configuration, &create_key(*seed));
         proposed.approvals[0]
     };
     ProposedAction {
@@ -110,7 +111,10 @@ fn an_operation_must_fit_its_debtor_and_its_instruction() {
     }
     // One operator could otherwise use up an approved change's id by omitting the operation.
     let mut proposed = propose_action(Action::Change(revoke_key(1)));
-    [1, 2].map(create_key).iter().for_each(|key| proposed.add_approval(&network.id, key));
+    [1, 2]
+        .map(create_key)
+        .iter()
+        .for_each(|key| proposed.add_approval(&network.id, &network.genesis_configuration, key));
     let (mut bundle, _) = proposed.sign_bundle(&network, OPERATOR, &create_key(0));
     network
         .genesis_configuration
