@@ -123,6 +123,11 @@ impl LiquidityTransfer {
         self.compared_references.compute_hashes(signer, derive_transfer_id(&self.reference), None)
     }
 
+    /// Like [`Transaction::apply_cutovers`](crate::Transaction::apply_cutovers).
+    pub fn apply_cutovers(&mut self, configuration: &Configuration) {
+        self.period.iter_mut().for_each(|period| period.apply_cutovers(configuration));
+    }
+
     /// Returns the Unix time before which the transfer must not be made, or 0.
     pub fn get_start_ms(&self) -> u64 {
         self.period.as_ref().map_or(0, Period::get_start_ms)

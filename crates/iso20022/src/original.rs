@@ -10,7 +10,7 @@ use crate::{
     IdElement, Reason, References, Rejection,
     camt053::Booking,
     document::{find_text, get_text},
-    format_ledger_reference, format_time,
+    format_date, format_ledger_reference, format_time,
     message_type::MessageType,
     reason::reject_malformed,
     tree::Node,
@@ -192,7 +192,8 @@ impl OriginalPayment {
             .zip(actual.message_type.as_ref())
             .is_some_and(|(stated, actual)| !actual.starts_with(&stated));
         let is_other_date = actual.settlement_date.as_ref().is_some_and(|requested| {
-            let dates = [requested.clone(), format_time(booking.time_ms)];
+            let business_date = booking.business_date.map_or(requested.clone(), format_date);
+            let dates = [requested.clone(), format_time(booking.time_ms), business_date];
             self.dates
                 .iter()
                 .any(|stated| dates.iter().all(|date| date.get(..10) != stated.get(..10)))

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use pelham_types::{
-    AccountId, Configuration, Currency, DirectoryEntry, MAX_PAYLOAD_BYTES, OPERATOR,
-    input::{MemberError, parse_member},
+    AccountId, AccountStatus, Configuration, Currency, DirectoryEntry, MAX_PAYLOAD_BYTES, OPERATOR,
+    input::{MemberError, find_member_by_bic, find_member_by_clearing_id, parse_member},
 };
 
 use crate::{Reason, Rejection, Routing, Transaction};
 
 /// The length of `MmbId`.
 const MAX_CLEARING_ID_LENGTH: usize = 35;
+const BRANCH_BIC_LENGTH: usize = 11;
 
 /// The paid member, and the indirect participants for which the two members settle.
 pub struct Parties<'a> {
@@ -105,27 +106,61 @@ impl<'a> Routing<'a> {
     /// Returns the member that `text` names, or else the one that settles for it with the directory's entry.
     pub fn parse_bank(self, text: &str) -> Result<(AccountId, Option<&'a DirectoryEntry>), String> {
         let name = text.trim();
-        match parse_member(self.configuration, text) {
-            Ok(member) => match self.find_padded_entry(name).filter(|x| x.member != member) {
-                None => Ok((member, None)),
-                Some(DirectoryEntry { identifier, .. }) => Err(format!(
-                    "{text:?} names member {member}, and may be {identifier} of the directory; write \
-                     index:{member}, or that bank's BIC or full clearing id"
-                )),
-            },
-            Err(error @ MemberError::Unknown { .. }) => match self.find_entry(name) {
-                Some(entry) => Ok((entry.member, Some(entry))),
-                None => Err(error.to_string()),
-            },
-            Err(error) => Err(error.to_string()),
+        let (member, entry) =
+            match (parse_member(self.configuration, text), self.find_participant(name)) {
+                (Err(MemberError::Unknown { .. }), Some(entry)) => (entry.member, Some(entry)),
+                (Ok(_), Some(entry)) if self.find_account(name).is_some() => {
+                    (entry.member, Some(entry))
+                }
+                (result, _) => (result.map_err(|error| error.to_string())?, None),
+            };
+        let is_other_bank = |other: &&DirectoryEntry| match entry {
+            Some(entry) => other.identifier != entry.identifier,
+            None => other.member != member,
+        };
+        match (self.iter_padded_entries(name).find(is_other_bank), entry) {
+            (None, _) => Ok((member, entry)),
+            (Some(DirectoryEntry { identifier, .. }), None) => Err(format!(
+                "{text:?} names member {member}, and may be {identifier} of the directory; write \
+                 index:{member}, or that bank's BIC or full clearing id"
+            )),
+            (Some(DirectoryEntry { identifier, .. }), Some(_)) => Err(format!(
+                "{text:?} is in the directory, and may also be its {identifier} without leading zeros; \
+                 write the bank's BIC or its SYSTEM/ID"
+            )),
         }
     }
 
-    /// Returns an entry whose identifier is the number `name`, with any leading zeros that a spreadsheet drops.
-    fn find_padded_entry(self, name: &str) -> Option<&'a DirectoryEntry> {
-        self.business_date.filter(|_| name.bytes().all(|byte| byte.is_ascii_digit()))?;
-        let mut widths = name.len()..=MAX_CLEARING_ID_LENGTH;
-        widths.find_map(|width| self.find_entry(&format!("{name:0>width$}")))
+    /// Returns the entry by which payments to `identifier` are routed, unless an account precedes it.
+    pub fn find_participant(self, identifier: &str) -> Option<&'a DirectoryEntry> {
+        let entry = self.find_entry(identifier)?;
+        (self.find_account(identifier).is_none_or(|x| self.precedes_account(entry, x)))
+            .then_some(entry)
+    }
+
+    fn find_account(self, identifier: &str) -> Option<AccountId> {
+        find_member_by_clearing_id(self.configuration, identifier)
+            .or_else(|| find_member_by_bic(self.configuration, identifier))
+    }
+
+    /// Returns whether `entry` routes an identifier that also names `member`. It does if that account is removed, or
+    /// if the entry is that of a branch, which the account's BIC only covers.
+    pub(crate) fn precedes_account(self, entry: &DirectoryEntry, member: AccountId) -> bool {
+        let Some(account) = self.configuration.get_account(member) else { return false };
+        let identifier = &entry.identifier;
+        let mut own_identifiers = account.iter_bics().chain(account.iter_clearing_ids());
+        account.status == AccountStatus::Removed
+            || (identifier.len() == BRANCH_BIC_LENGTH
+                && find_member_by_bic(self.configuration, identifier) == Some(member)
+                && !own_identifiers.any(|own| own.eq_ignore_ascii_case(identifier)))
+    }
+
+    /// Iterates over the entries whose identifier is the number `name`, with any leading zeros that a spreadsheet drops.
+    fn iter_padded_entries(self, name: &str) -> impl Iterator<Item = &'a DirectoryEntry> {
+        let is_number =
+            self.business_date.is_some() && name.bytes().all(|byte| byte.is_ascii_digit());
+        let widths = name.len()..=if is_number { MAX_CLEARING_ID_LENGTH } else { 0 };
+        widths.filter_map(move |width| self.find_entry(&format!("{name:0>width$}")))
     }
 }
 

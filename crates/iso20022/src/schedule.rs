@@ -2,7 +2,8 @@
 //!
 //! A transaction outside its period is refused.
 //! A value without a UTC offset has that of `CreDtTm`, or else is in UTC. Only `CLSTm` has a time
-//! zone of its own. The period depends only on the message, so a deadline that has passed never reopens.
+//! zone of its own. A deadline depends only on the message, so one that has passed never reopens.
+//! A date starts at its midnight, or at an earlier cut-over that opens the business day with that date.
 
 use std::sync::LazyLock;
 
@@ -12,6 +13,7 @@ use jiff::{
     fmt::temporal::Pieces,
     tz::TimeZone,
 };
+use pelham_types::Configuration;
 
 use crate::{
     Reason, Rejection, document::find_text, envelope::Envelope, reason::reject_malformed,
@@ -47,13 +49,21 @@ pub(crate) struct Schedule {
     deadlines: Vec<Limit>,
 }
 
-/// The latest start and the earliest deadline of a transaction, each as Unix milliseconds and with
+/// The starts and the earliest deadline of a transaction, each as Unix milliseconds and with
 /// its element's name and text.
 #[derive(Clone, Debug)]
 pub(crate) struct Period {
     pub settlement_date: Option<Date>,
-    start: Option<(u64, String)>,
+    starts: Vec<Start>,
     deadline: Option<(u64, String)>,
+}
+
+#[derive(Clone, Debug)]
+struct Start {
+    time_ms: u64,
+    description: String,
+    /// The date in days since 1970-01-01, if the element states no time of day.
+    date: Option<u32>,
 }
 
 /// An `xs:date`, `xs:time` or `xs:dateTime`.
@@ -128,15 +138,25 @@ impl Schedule {
 
     /// Fails if a time of day has no date to refer to.
     pub fn into_period(self) -> Result<Period, Rejection> {
-        let resolve_all = |limits: &[Limit]| -> Result<Vec<_>, Rejection> {
-            let resolve =
-                |limit: &Limit| Ok((self.resolve_limit(limit)?, limit.description.clone()));
-            limits.iter().map(resolve).collect()
+        let resolve = |limit: &Limit| -> Result<_, Rejection> {
+            Ok((self.resolve_limit(limit)?, limit.description.clone()))
+        };
+        let resolve_start = |limit: &Limit| {
+            let count_days =
+                |date: Date| date.duration_since(Date::constant(1970, 1, 1)).as_hours() / 24;
+            let date = limit.date.and_then(|date| count_days(date).try_into().ok());
+            resolve(limit).map(|(time_ms, description)| Start { time_ms, description, date })
         };
         Ok(Period {
             settlement_date: self.settlement_date,
-            start: resolve_all(&self.starts)?.into_iter().max(),
-            deadline: resolve_all(&self.deadlines)?.into_iter().min(),
+            starts: self.starts.iter().map(resolve_start).collect::<Result<_, _>>()?,
+            deadline: self
+                .deadlines
+                .iter()
+                .map(resolve)
+                .collect::<Result<Vec<_>, _>>()?
+                .into_iter()
+                .min(),
         })
     }
 
@@ -158,15 +178,28 @@ impl Schedule {
 }
 
 impl Period {
+    /// Starts each stated date no later than the business day with that date.
+    pub fn apply_cutovers(&mut self, configuration: &Configuration) {
+        for start in self.starts.iter_mut().filter(|_| !configuration.cutovers.is_empty()) {
+            if let Some(previous_date) = start.date.and_then(|date| date.checked_sub(1)) {
+                start.time_ms = start.time_ms.min(configuration.get_day_end_ms(previous_date));
+            }
+        }
+    }
+
+    fn find_latest_start(&self) -> Option<&Start> {
+        self.starts.iter().max_by_key(|start| (start.time_ms, &start.description))
+    }
+
     /// Returns the start in Unix milliseconds, or 0 if there is none.
     pub fn get_start_ms(&self) -> u64 {
-        self.start.as_ref().map_or(0, |(start_ms, _)| *start_ms)
+        self.find_latest_start().map_or(0, |start| start.time_ms)
     }
 
     /// Checks that `now_ms` is within the period, and returns its end in Unix milliseconds.
     pub fn check_time(&self, now_ms: u64) -> Result<Option<u64>, Rejection> {
-        match (&self.start, &self.deadline) {
-            (Some((start_ms, description)), _) if *start_ms > now_ms => {
+        match (self.find_latest_start(), &self.deadline) {
+            (Some(Start { time_ms, description, .. }), _) if *time_ms > now_ms => {
                 let detail = format!("{description} is in the future; submit it again then");
                 Err(Rejection::new(Reason::InvalidDate, detail))
             }

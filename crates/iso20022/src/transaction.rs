@@ -207,6 +207,11 @@ impl Transaction {
             .try_for_each(|entry| check_participant_limit(entry, currency, amount))
     }
 
+    /// Lets the transaction start with the business day that has its stated date, if that opens before midnight.
+    pub fn apply_cutovers(&mut self, configuration: &Configuration) {
+        self.period.iter_mut().for_each(|period| period.apply_cutovers(configuration));
+    }
+
     /// Returns the Unix time before which the transaction must not settle, or 0.
     pub fn get_start_ms(&self) -> u64 {
         self.period.as_ref().map_or(0, Period::get_start_ms)

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, io};
 
-use pelham_iso20022::{format_date, parse_date, parse_positive_amount};
+use pelham_iso20022::{Routing, format_date, parse_date, parse_positive_amount};
 use pelham_types::{
     Configuration, DirectoryEntry,
     input::{Notation, parse_member},
@@ -47,14 +47,14 @@ struct CsvRow {
 }
 
 impl DirectoryView {
-    /// Lists all entries, or only the one that has `identifier` at the Unix time `now_ms`.
+    /// Lists all entries, or only the one that routes `identifier` at the Unix time `now_ms`.
     pub fn new(configuration: &Configuration, identifier: Option<&str>, now_ms: u64) -> Self {
-        let (directory, date) = (&configuration.directory, configuration.get_business_date(now_ms));
+        let routing = Routing::new(configuration, now_ms);
         let entries = match identifier {
             Some(identifier) => {
-                directory.find_entry(identifier, date).map_or(&[][..], std::slice::from_ref)
+                routing.find_participant(identifier).map_or(&[][..], std::slice::from_ref)
             }
-            None => directory.get_entries(),
+            None => configuration.directory.get_entries(),
         };
         let format_limit = |&(code, amount): &(_, i64)| {
             (format!("{code}"), configuration.find_display_currency(code).format_amount(amount))

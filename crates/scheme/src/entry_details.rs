@@ -5,7 +5,7 @@ use std::fmt;
 use pelham_iso20022::{format_date, format_ledger_reference, format_time};
 use pelham_payments::find_business_date;
 use pelham_types::{Configuration, Control, Digest, Entry, Kind, ReasonCode, TransferId};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
 
 /// What an entry states about its payment's mode and state, or about another event.
@@ -37,8 +37,8 @@ pub struct EntryDetails {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, example = "AC04")]
     rejection_reason: Option<ReasonCode>,
-    /// The setting of a `control`.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    /// The setting of a `control`: an object whose only field has its name.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "serialize_control")]
     #[schema(value_type = Option<Object>)]
     control: Option<Control>,
     /// Present if the network has a cut-over. That of `day_totals` and `day_end` is the closed day.
@@ -100,9 +100,24 @@ impl fmt::Display for EntryDetails {
         fields.try_for_each(|(name, value)| {
             // A control is an object whose only field has its name.
             let inner = value.as_object().and_then(|fields| fields.iter().next());
-            let (name, value) = inner.unwrap_or((name, value));
-            write!(formatter, ", {}", format_field(name, value))
+            match inner.unwrap_or((name, value)) {
+                (name, value) if *value == serde_json::json!({}) => {
+                    write!(formatter, ", control {name}")
+                }
+                (name, value) => write!(formatter, ", {}", format_field(name, value)),
+            }
         })
+    }
+}
+
+/// A setting without values would otherwise be a string, which a client of the schema refuses.
+fn serialize_control<S: Serializer>(
+    control: &Option<Control>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    match serde_json::to_value(control).map_err(serde::ser::Error::custom)? {
+        serde_json::Value::String(name) => serde_json::json!({name: {}}).serialize(serializer),
+        value => value.serialize(serializer),
     }
 }
 
@@ -118,4 +133,27 @@ fn format_field(name: &str, value: &serde_json::Value) -> String {
         _ => value.to_string(),
     };
     format!("{} {text}", name.replace('_', " "))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn every_control_is_an_object_as_its_schema_states() {
+        for (control, expected, text) in [
+            (Control::PaymentLimit, json!({"payment_limit": {}}), ", control payment_limit"),
+            (
+                Control::Freeze { is_frozen: true },
+                json!({"freeze": {"is_frozen": true}}),
+                ", freeze (is frozen true)",
+            ),
+        ] {
+            let details = EntryDetails { control: Some(control), ..EntryDetails::default() };
+            assert_eq!(serde_json::to_value(&details).unwrap()["control"], expected);
+            assert_eq!(details.to_string(), text);
+        }
+    }
 }

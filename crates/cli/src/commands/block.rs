@@ -39,7 +39,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         None => client.get_header(None, options).await.map_err(convert_read_error)?.header.height,
     };
     let block = client.get_block(height, options).await.map_err(convert_read_error)?;
-    let describe_entry = |entry| TransferView::from_entry(session.get_configuration(), entry);
+    let configuration =
+        client.prove_configuration(height, options).await.map_err(convert_read_error)?;
+    let describe_entry = |entry| TransferView::from_entry(&configuration, entry);
     session.output.print_value(&BlockReport {
         header: block.proof.header,
         header_digest: block.proof.header.compute_digest(&session.network.id),

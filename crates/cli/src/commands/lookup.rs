@@ -106,7 +106,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         };
         files::write_file(path, &payload.map_err(|error| Exit::Unknown.wrap_error(error))?)?;
     }
-    session.output.print_value(&TransferView::from_entry(session.get_configuration(), &entry))?;
+    let proof = session.client.prove_configuration(entry.get_header().height, options);
+    let configuration = proof.await.map_err(convert_read_error)?;
+    session.output.print_value(&TransferView::from_entry(&configuration, &entry))?;
     Ok(select_exit(entry.get_entry()))
 }
 

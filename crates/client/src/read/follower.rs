@@ -109,11 +109,26 @@ pub(super) async fn follow_ledger(
             },
             validator => reader.start_fetch(request, validator).next_answer(1, verify).await,
         };
+        let result = match result {
+            Ok(page) => prove_configuration(&reader, &page, validator).await.map(|()| page),
+            error => error,
+        };
         if let Ok(page) = &result {
             follower.query.from = page.next;
         }
         permit.send(result.map_err(|error| (error, Instant::now())));
     }
+}
+
+/// Waits until the known configuration has every change up to the entries of `page`. An older one would give
+/// them another business date, or lack their currency.
+async fn prove_configuration(
+    reader: &Reader,
+    page: &Page,
+    validator: Option<ValidatorIndex>,
+) -> Result<(), ReadError> {
+    let height = page.entries.last().map_or(0, |entry| entry.get_header().height);
+    reader.prove_height(height, validator).await
 }
 
 /// Returns `validator_order`, which starts with the own validator, with the primary of `partition` first.

@@ -15,6 +15,18 @@ use crate::{ReadError, credentials::Credentials};
 /// A poll for the newest header serves the reads that start within this time after it.
 const MAX_POLL_AGE: Duration = Duration::from_secs(1);
 
+impl crate::Client {
+    /// Returns a configuration with every change up to `height`, which the business date of an entry at that height
+    /// needs. After a stream's page, [`Self::get_configuration`] has those of its entries.
+    pub async fn prove_configuration(
+        &self,
+        height: Height,
+        options: ReadOptions,
+    ) -> Result<std::sync::Arc<Configuration>, ReadError> {
+        self.reader.prove_height(height, options.validator).await.map(|()| self.get_configuration())
+    }
+}
+
 impl Reader {
     pub async fn get_header(
         &self,
@@ -157,8 +169,17 @@ impl Reader {
 
     /// Adopts the configuration as of `min_height` or later. One validator's answer proves it.
     pub async fn refresh_configuration(&self, min_height: Height) -> Result<(), ReadError> {
+        self.prove_height(min_height, None).await
+    }
+
+    /// Like [`Self::refresh_configuration`], from `validator` if there is one.
+    pub(super) async fn prove_height(
+        &self,
+        min_height: Height,
+        validator: Option<ValidatorIndex>,
+    ) -> Result<(), ReadError> {
         if !self.endpoint.is_configuration_proved(min_height) {
-            self.read_configuration(min_height, None, self.get_deadline()).await?;
+            self.read_configuration(min_height, validator, self.get_deadline()).await?;
         }
         Ok(())
     }

@@ -142,7 +142,16 @@ pub(super) async fn get_transfer(
     Query(query): Query<LookupQuery>,
 ) -> Result<Json<TransferView>, ApiError> {
     let entry = service.limit_read(find_entry(&service, &id, &query)).await?;
-    Ok(Json(TransferView::new(&service.get_configuration(), &entry)))
+    let configuration = prove_configuration(&service, entry.get_header().height).await?;
+    Ok(Json(TransferView::new(&configuration, &entry)))
+}
+
+async fn prove_configuration(
+    service: &Service,
+    height: u64,
+) -> Result<Arc<Configuration>, ApiError> {
+    let read = service.client.prove_configuration(height, ReadOptions::default());
+    service.limit_read(async { Ok(read.await?) }).await
 }
 
 /// Get a transfer's receipt, which verifies offline
@@ -289,9 +298,8 @@ pub(super) async fn get_block(
     service.limit_read(async { Ok(heights.check_height(height).await?) }).await?;
     // The client ends this read itself, and extends its timeout while a response is arriving.
     let block = service.client.get_block(height, ReadOptions::default()).await?;
-    let transfers =
-        block.entries.iter().map(|entry| TransferView::new(&service.get_configuration(), entry));
-    let transfers = transfers.collect();
+    let configuration = prove_configuration(&service, height).await?;
+    let transfers = block.entries.iter().map(|x| TransferView::new(&configuration, x)).collect();
     Ok((permit, Json(Block { block: (&block.proof.header).into(), proof: block.proof, transfers })))
 }
 

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use pelham_client::{ClientOptions, ReadOptions, Transfer};
+use pelham_client::{ClientOptions, Cursor, ReadOptions, StreamOptions, Transfer};
 use pelham_crypto::{hash_value, signature::SigningKey};
 use pelham_execution::testing::EUR;
 use pelham_types::{
@@ -121,4 +121,20 @@ async fn parts_of_another_configuration_are_refused_under_a_valid_proof() {
     let validator = Some(DISHONEST_VALIDATOR);
     assert!(client.fetch_configuration(ReadOptions { validator, min_height }).await.is_err());
     assert_eq!(client.get_configuration(), known);
+}
+
+#[tokio::test]
+async fn a_stream_returns_an_entry_only_with_the_configuration_of_its_height() {
+    let fixture = Fixture::start().await;
+    for (member, has_all_members) in [(1, false), (2, true)] {
+        let client = fixture.create_client(AccountId(0));
+        let expected = limit_member(&fixture, member);
+        fixture.certify_block(vec![fixture.generate_bundle(AccountId(0), 1)]);
+        let from = Cursor { height: fixture.chain.lock().get_height(), position: 0 };
+        let options = StreamOptions { from, include_outgoing: true, ..StreamOptions::default() };
+        let stream = client.stream_transfers(options);
+        let mut stream = if has_all_members { stream.with_all_members() } else { stream };
+        while stream.next_page().await.unwrap().is_empty() {}
+        assert_eq!(client.get_configuration(), expected);
+    }
 }

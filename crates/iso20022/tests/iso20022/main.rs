@@ -5,5 +5,6 @@ mod envelopes;
 mod messages;
 mod participant_limits;
 mod reports;
+mod routing;
 mod rules;
 mod stored_formats;

@@ -29,10 +29,11 @@ impl PreparedLiquidityTransfer {
     pub fn new(
         configuration: &Configuration,
         signer: AccountId,
-        message: Box<LiquidityTransfer>,
+        mut message: Box<LiquidityTransfer>,
         now_ms: u64,
     ) -> Result<Self, Rejection> {
         let funding = message.resolve_funding(configuration, signer)?;
+        message.apply_cutovers(configuration);
         Ok(Self { validity: message.check_conditions(now_ms), funding, message })
     }
 

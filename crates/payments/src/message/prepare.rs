@@ -28,6 +28,7 @@ pub(super) fn prepare_transactions(
     now_ms: u64,
 ) -> Result<Vec<PreparedTransaction>, MessageError> {
     let routing = Routing::new(configuration, now_ms);
+    message.transactions.iter_mut().for_each(|x| x.apply_cutovers(configuration));
     let payments = message.transactions.iter().map(|x| x.resolve_payment(routing, signer));
     let payments = Vec::from_iter(payments);
     let has_one_creditor = payments
