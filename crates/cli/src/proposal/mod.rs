@@ -430,6 +430,13 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
     let Action::Change(operation) = &proposed.action else { return Ok(()) };
     addresses::check_addresses(session, operation)?;
     let balances = client.get_balances(None, options).await.map_err(convert_read_error)?;
+    let mut has_open_payments = false;
+    if let Operation::SetStatus { member, status: AccountStatus::Removed } = *operation
+        && configuration.get_account(member).is_some()
+    {
+        let account = client.get_account(member, options).await.map_err(convert_read_error)?;
+        has_open_payments = account.state.open_payment_count > 0;
+    }
     let context = OperationContext {
         block_digest: Digest::ZERO,
         block_version: pelham_types::BlockVersion::CURRENT,
@@ -438,7 +445,8 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
         time_ms: balances.proof.header.time_ms,
         debtor: session.member,
         has_balance: &|member| {
-            balances.list_balances(configuration, member).iter().any(|x| *x != 0)
+            has_open_payments
+                || balances.list_balances(configuration, member).iter().any(|x| *x != 0)
         },
     };
     let next = (configuration.apply_operation(operation, &context))

@@ -92,6 +92,11 @@ fn a_failed_bank_is_suspended_defunded_removed_and_readmitted() {
             format!("defund --member 3 --amount 1000000 --currency {currency} --id {currency}");
         test.run_as(OPERATOR, &defund).expect_exit(0);
     }
+    test.apply_change("member resume --member 3");
+    test.run_as(3, "transfer --to 0 --amount 1 --currency EUR --id open --mode queued")
+        .expect_exit(4);
+    test.run_as(OPERATOR, "member remove --member 3").expect_error(2, "or open payments");
+    test.apply_change("member suspend --member 3");
     test.apply_change("member remove --member 3");
     test.run_as(3, "balance").expect_error(2, KEY_REFUSED);
     test.run_as(OPERATOR, "member resume --member 3").expect_error(2, "is removed");

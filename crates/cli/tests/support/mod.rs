@@ -79,6 +79,14 @@ impl TestCluster {
         Self::start_with_options(&ClusterOptions { id_element, ..ClusterOptions::new(6).unwrap() })
     }
 
+    /// Like [`Self::start`], with `rule_version` as the network's first.
+    pub fn start_with_rule_version(rule_version: pelham_types::RuleVersion) -> Self {
+        Self::start_with_options(&ClusterOptions {
+            rule_version,
+            ..ClusterOptions::new(6).unwrap()
+        })
+    }
+
     fn start_with_options(options: &ClusterOptions) -> Self {
         let mut test = Self::create_with_options(options);
         test.start_validators(0..options.bounds.validator_count as u16);

@@ -54,3 +54,14 @@ fn second_copy_in_one_bundle_fails_no_link() {
         assert_eq!(list_outcomes(&banks.execute_block(0)[1..]), [expected; 2]);
     }
 }
+
+/// See `journal/bug-late-leg-holds-funds.md`.
+#[test]
+#[should_panic(expected = "the leg holds its funds")]
+fn known_issue_leg_that_missing_legs_separate_from_a_failure_stays_reserved() {
+    let (mut banks, legs) = (Banks::new(), build_ring(4, 5));
+    banks.add_funding(2, 5);
+    [0, 2].into_iter().for_each(|bank| banks.add_bundle(bank, vec![legs[usize::from(bank)]]));
+    assert_eq!(banks.execute_block(0)[1].outcome, InsufficientFunds);
+    assert_eq!(banks.fixture.ledger.count_open_payments(), 0, "the leg holds its funds");
+}
