@@ -3,10 +3,11 @@
 //! An old configuration lacks members, currencies and identifiers. It would reject a payment that has
 //! settled, or resolve a name to another bank.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
+use parking_lot::Mutex;
 use pelham_iso20022::{
     Reason, References, Rejection, Request,
     pacs002::{Status, StatusReport, TransactionStatus},
@@ -19,6 +20,35 @@ use crate::{Settler, Submission, legacy, message::PreparedMessage, submission::r
 /// only under one that was the newest after the input arrived.
 pub const MAX_CONFIGURATION_AGE: Duration = Duration::from_secs(5);
 
+/// The most earlier directories that a process keeps.
+const MAX_FORMER_DIRECTORY_COUNT: usize = 8;
+
+/// A configuration for each of the latest directories that a process has seen, the newest last.
+/// Validators serve no earlier one, and a copy that passed its checks can still be in flight.
+#[derive(Default)]
+pub(crate) struct DirectoryHistory(Mutex<VecDeque<Arc<Configuration>>>);
+
+impl DirectoryHistory {
+    fn record_configuration(&self, configuration: &Arc<Configuration>) {
+        if configuration.directory.is_empty() {
+            return;
+        }
+        let mut known = self.0.lock();
+        if known.back().is_some_and(|last| last.height >= configuration.height) {
+            return;
+        }
+        known.pop_back_if(|last| last.directory == configuration.directory);
+        known.push_back(Arc::clone(configuration));
+        if known.len() > MAX_FORMER_DIRECTORY_COUNT + 1 {
+            known.pop_front();
+        }
+    }
+
+    fn list_configurations(&self) -> Vec<Arc<Configuration>> {
+        self.0.lock().iter().cloned().collect()
+    }
+}
+
 impl Settler {
     /// Keeps the configuration recent and the client's connections open, so that no payment waits for
     /// them. Never returns.
@@ -26,6 +56,7 @@ impl Settler {
         loop {
             // After a failure, each request waits for a poll of its own.
             self.get_client().fetch_recent_configuration(MAX_CONFIGURATION_AGE).await.ok();
+            self.0.directories.record_configuration(&self.get_client().get_configuration());
             tokio::time::sleep(MAX_CONFIGURATION_AGE / 10).await;
         }
     }
@@ -73,11 +104,18 @@ impl Submission {
             || self.get_client().fetch_recent_configuration(MAX_CONFIGURATION_AGE).now_or_never();
         let is_confirmed = !message.may_have_refusal()
             && read().is_some_and(|recent| recent.is_ok_and(|x| x.height == configuration.height));
+        self.get_directories().record_configuration(&configuration);
         if !is_confirmed {
             let checked = (configuration, std::mem::take(message));
             *message =
                 Box::pin(self.confirm_check(checked, prepare, PreparedMessage::may_have_refusal))
                     .await;
+            let directories = self.get_directories();
+            directories.record_configuration(&self.get_client().get_configuration());
+            message.apply_former_directories(
+                &directories.list_configurations(),
+                self.get_client().get_member(),
+            );
         }
     }
 

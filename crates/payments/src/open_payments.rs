@@ -6,7 +6,6 @@
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_types::{AccountId, Kind, Outcome, ReasonCode, Role, TransferId};
 
-pub(crate) use crate::operation::build_proposal;
 use crate::{Ledger, Unavailable, links::find_keyed_entry};
 
 /// Returns the completion of `entry` if that is an open payment's first entry and has one, and

@@ -12,7 +12,7 @@ use pelham_types::{
 use crate::{
     Ledger, Settler, Submission, Unavailable,
     legacy::{self, LegacyElements, Migrations},
-    open_payments::build_proposal,
+    operation::build_proposal,
     submission::READ_WEIGHT,
 };
 

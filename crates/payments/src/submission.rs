@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     HeightTracker, Ledger, Terms, Unavailable,
+    configuration_check::DirectoryHistory,
     content_queue::ContentQueue,
     legacy,
     links::find_conflicting_payment,
@@ -67,6 +68,7 @@ pub(crate) struct SettlerState {
     heights: Arc<HeightTracker>,
     pub(crate) registry: Arc<Registry>,
     pub(crate) reservations: Arc<Reservations>,
+    pub(crate) directories: Arc<DirectoryHistory>,
     /// The submissions that are stalled, and those that wait for the client's window.
     stalled: Arc<WaitCounter>,
     queued: Arc<WaitCounter>,
@@ -117,6 +119,7 @@ impl Settler {
             client,
             registry: Arc::default(),
             reservations: Arc::default(),
+            directories: Arc::default(),
             stalled: Arc::default(),
             queued: Arc::default(),
             timeout,
@@ -226,6 +229,10 @@ impl Submission {
                 recent_header: Default::default(),
             })
         })
+    }
+
+    pub(crate) fn get_directories(&self) -> &DirectoryHistory {
+        &self.settler.directories
     }
 
     pub(crate) fn get_registry(&self) -> &Registry {

@@ -3,8 +3,13 @@
 //! Validators know no routing and no limit of an indirect participant, so such a copy can settle after the
 //! directory has changed. Only a close of its id makes the rejection final.
 
+use std::sync::Arc;
+
+use pelham_client::get_unix_time_ms;
 use pelham_iso20022::{Reason, Routing, Transaction};
 use pelham_types::{AccountId, Configuration};
+
+use super::PreparedMessage;
 
 /// The number of past business dates whose routing counts. No client sends a copy for that long.
 const PAST_DATE_COUNT: u32 = 7;
@@ -14,10 +19,34 @@ const PAST_DATE_COUNT: u32 = 7;
 pub(super) enum DirectoryRole {
     /// No directory would accept the transaction.
     None,
-    /// An entry that the operators have deleted may have accepted it. A resolution closes its id.
+    /// An entry that the operators have deleted may have accepted it. A resolution closes its id, and so
+    /// does a process that has seen that entry.
     Possible,
     /// A recent date's routing, or another limit, accepts it. Each refusal closes its id.
     Decisive,
+}
+
+impl PreparedMessage {
+    /// Makes each refusal close its id if the directory of one of `configurations` accepts the transaction.
+    pub(crate) fn apply_former_directories(
+        &mut self,
+        configurations: &[Arc<Configuration>],
+        signer: AccountId,
+    ) {
+        let now_ms = get_unix_time_ms();
+        let routings = Vec::from_iter(configurations.iter().flat_map(|configuration| {
+            iter_past_routings(configuration, now_ms)
+                .take(1)
+                .chain([Routing::new(configuration, now_ms)])
+        }));
+        for item in &mut self.transactions {
+            let is_accepted =
+                |routing: &Routing| item.transaction.resolve_payment(*routing, signer).is_ok();
+            if item.directory_role == DirectoryRole::Possible && routings.iter().any(is_accepted) {
+                item.directory_role = DirectoryRole::Decisive;
+            }
+        }
+    }
 }
 
 /// Iterates over the routings of the business dates before that of `now_ms`, the latest first.

@@ -81,7 +81,7 @@ fn a_copy_in_flight_never_settles_after_a_rejection_by_the_directory() {
 
 #[test]
 #[should_panic(expected = "the rejected message has settled")]
-fn known_issue_a_copy_in_flight_settles_after_its_directory_entry_is_deleted() {
+fn known_issue_a_new_process_rejects_a_copy_in_flight_whose_directory_entry_is_deleted() {
     let text = PACS008.replace("BKABZZ00", "SAVEZZ00");
     let (answer, amount) = overtake_message(&text, (build_entry(CREDITOR), None), resend_message);
     assert!(!answer.starts_with("RJCT") || amount == 0, "the rejected message has settled");

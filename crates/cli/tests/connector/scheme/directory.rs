@@ -2,6 +2,7 @@ use super::*;
 use crate::{
     examples::{build_message, format_agent},
     files::write_files,
+    list_texts,
 };
 
 const DIRECTORY: &str = include_str!("../../../../../examples/messages/directory.csv");
@@ -47,6 +48,14 @@ fn messages_reach_an_indirect_participant_through_its_member() {
         cluster.run_as(2, "directory show --json").expect_json(0)["participants"][0]["identifier"],
         "SAVEZZ00"
     );
+    // A copy that this connector has sent earlier could otherwise settle after the rejection.
+    let report = wait_until("the connector knows the removal", || {
+        let directory = debtor.get_path("/v1/directory?identifier=CREDZZ00").expect_json(200);
+        let is_removed = directory["participants"].as_array().unwrap().is_empty();
+        is_removed.then(|| debtor.post_body("/v1/iso20022", build_payment(3)).text)
+    });
+    assert_eq!(summarize_report(&report), "RJCT CNOR");
+    assert!(list_texts(&report, "AddtlInf").concat().contains("the id is closed"), "{report}");
     wait_for_position(&cluster, 0, ["999874.50", "0.00"]);
 }
 
