@@ -4,7 +4,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt, io,
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -33,8 +36,9 @@ pub struct BlockReader {
     backend: Option<Arc<dyn ArchiveBackend>>,
     owner: ArchiveOwner,
     catalog: Arc<RwLock<Arc<Catalog>>>,
-    /// By segment id and block index.
-    cache: Mutex<BoundedCache<(u64, u64), Block>>,
+    /// By `cache_generation` at the start of the download, segment id and block index.
+    cache: Mutex<BoundedCache<(u64, u64, u64), Block>>,
+    cache_generation: AtomicU64,
     /// The reads that found damage, by file name and part. A missing object is not requested again.
     failed_reads: Mutex<BTreeMap<(String, u64), Option<ArchiveFailure>>>,
     /// The first blocks of the reads that have failed without finding damage.
@@ -65,12 +69,18 @@ impl BlockReader {
             owner,
             catalog,
             cache,
+            cache_generation: AtomicU64::new(0),
             failed_reads,
             unavailable_blocks,
             lost_segments: Mutex::default(),
             read_ahead,
             segment_blocks,
         }
+    }
+
+    /// Makes later reads ignore the blocks that are cached or being downloaded.
+    pub fn invalidate_cache(&self) {
+        self.cache_generation.fetch_add(1, SeqCst);
     }
 
     /// Returns a reader of the same archive that shares neither cached blocks nor failed reads.
@@ -218,6 +228,7 @@ impl BlockReader {
             extents.iter().map(|x| (first.locate_sibling(x.segment_index), &x.blocks)),
         );
         let ranges = Vec::from_iter(segments.iter().map(|(x, blocks)| x.locate_blocks(blocks)));
+        let generation = self.cache_generation.load(SeqCst);
         let mut results = self.get_backend()?.read_ranges(&ranges[0], &ranges[1..])?;
         for ((objects, Range { start, .. }), bytes) in segments.into_iter().zip(&results) {
             let indices = *start..start + bytes.len() as u64 / ENCODED_BLOCK_BYTES;
@@ -226,7 +237,7 @@ impl BlockReader {
             self.segment_blocks.lock().extend(block_count.map(|x| (objects.get_series_id(), x)));
             let mut cache = self.cache.lock();
             for (index, block) in indices.zip(blocks) {
-                cache.insert((objects.id, index), block, BLOCK_BYTES as usize);
+                cache.insert((generation, objects.id, index), block, BLOCK_BYTES as usize);
             }
         }
         Ok(results.swap_remove(0))
@@ -246,7 +257,8 @@ impl BlockReader {
         objects: &SegmentObjects,
         indices: Range<u64>,
     ) -> ArchiveResult<Vec<Block>> {
-        if let Some(block) = self.cache.lock().get(&(objects.id, indices.start)) {
+        let key = (self.cache_generation.load(SeqCst), objects.id, indices.start);
+        if let Some(block) = self.cache.lock().get(&key) {
             return Ok(vec![block]);
         }
         let part_end = (indices.start + 1).next_multiple_of(PART_BLOCK_COUNT);

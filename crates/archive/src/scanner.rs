@@ -247,7 +247,8 @@ impl Scanner {
                 Some(Loss { readable_count, ..loss })
             }
             _ => {
-                // From here on its failed reads show damage to the scrubber.
+                // From here on its failed reads show damage to the scrubber, and no cached block hides it.
+                self.file_system.reader.invalidate_cache();
                 let loss = Some(Loss { readable_count, is_restored: false });
                 self.file_system.reader.lost_segments.lock().set_loss(objects, loss);
                 self.store.report_segment(&objects.file_name, false, &cause);

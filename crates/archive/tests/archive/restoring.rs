@@ -79,6 +79,19 @@ fn scan_finds_each_kind_of_loss_in_any_object_and_no_loss_in_an_outage() {
     assert!(!process.validator.store.archive.is_unreachable());
 }
 
+#[test]
+fn lost_object_whose_blocks_are_cached_is_restored() {
+    const HEIGHT: Height = 200;
+    let (disk, backend, process) = create_archived_ledger(HEIGHT);
+    process.check_all_data(HEIGHT);
+    backend.objects.lock().retain(|key, _| !key.contains("log.00000001"));
+    assert_eq!(process.scan_archive(&backend).unwrap(), 1);
+    assert!(process.validator.restore_history(&CHAIN).unwrap() > 0);
+    process.repair_chunks();
+    drop(process);
+    Process::open(&disk, backend).unwrap().check_all_data(HEIGHT);
+}
+
 /// Later losses also hit the copies and the repaired chunks of earlier ones.
 #[test]
 fn repeated_losses_are_restored_across_power_losses() {
