@@ -12,7 +12,7 @@ trap 'kill -KILL "${pids[@]}" 2>/dev/null || true; rm -rf "$work_directory"' EXI
 cd "$work_directory"
 
 # The ledger's time must be in the past on every machine that runs the tests.
-LD_PRELOAD=$(faketime -f +0 printenv LD_PRELOAD)
+LD_PRELOAD=$(find /usr/lib /usr/local/lib -name libfaketimeMT.so.1 -print -quit)
 export LD_PRELOAD FAKETIME=-730d FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1
 
 start_validator() {

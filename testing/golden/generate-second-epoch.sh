@@ -47,7 +47,9 @@ for index in 0 1; do run_operation "funding-$index" fund --member "$index" --amo
 send_transfer 0 1 100 first
 send_transfer 2 1 100 rejected || (($? == 1))
 submit_debtor_files
-submit_files 1 pacs004.xml pacs004-without-id.xml
+submit_files 1 pacs004.xml
+# Since 0.7.0, only the first return of a payment may lack a RtrId.
+submit_files 1 pacs004-without-id.xml || (($? == 1))
 "$pelham" resolve resolved "${resolve_options[@]}" --config members/0/client.toml \
     --receipt receipts/resolved.json || (($? == 1))
 

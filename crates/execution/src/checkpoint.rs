@@ -96,8 +96,7 @@ impl SavedState {
     }
 
     pub fn decode(network: &Network, own_index: ValidatorIndex, mut bytes: &[u8]) -> Result<Self> {
-        let convert_error = |_| StorageError::damaged(INDEX_NAME, "the checkpoint is malformed");
-        let found = u32::deserialize(&mut bytes).map_err(convert_error)?;
+        let found = u32::deserialize(&mut bytes).map_err(StoreError::UndecodableCheckpoint)?;
         let state = match found {
             1 => Self::decode_version_1(network, bytes),
             2 => borsh::from_slice(bytes),
@@ -109,7 +108,7 @@ impl SavedState {
                 return Err(StorageError::UnsupportedVersion { file, found, expected }.into());
             }
         };
-        let state = state.map_err(convert_error)?;
+        let state = state.map_err(StoreError::UndecodableCheckpoint)?;
         match (state.ledger.get_network_id(), state.own_index) {
             (found, _) if found != network.id => {
                 Err(StoreError::WrongNetwork { found, expected: network.id })

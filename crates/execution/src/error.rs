@@ -22,6 +22,12 @@ pub enum StoreError {
         /// The height of the snapshot that the backfilled files belong to.
         snapshot_height: Height,
     },
+    /// It is not damage, for which the store would discard its certificates and sign those heights again.
+    #[error(
+        "the checkpoint has a valid checksum, but this program cannot decode it ({0}); start the \
+         program that wrote it, or keep the data directory for diagnosis and restart with an empty one"
+    )]
+    UndecodableCheckpoint(std::io::Error),
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(transparent)]

@@ -40,10 +40,7 @@ impl StoreFiles {
         }
         let saved = || IdIndex::read_user_state(file_system, INDEX_NAME).ok().flatten();
         let Some(bytes) = read_copy(file_system)?.or_else(saved) else { return Ok(false) };
-        let state = match SavedState::decode(&self.network, self.own_index, &bytes) {
-            Err(crate::StoreError::Storage(StorageError::Damaged { .. })) => return Ok(false),
-            result => result?,
-        };
+        let state = SavedState::decode(&self.network, self.own_index, &bytes)?;
         self.reconcile_copies()?;
         let damage = DamageReport::open(self.file_system.clone())?;
         if self.has_id_chain(&state)? {

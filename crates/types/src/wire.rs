@@ -5,9 +5,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The first byte of a client's requests and their responses, and part of the streams' ALPN name.
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 /// The first byte of a validator's requests and their responses. It can change without clients.
-pub const PEER_WIRE_VERSION: u8 = 5;
+pub const PEER_WIRE_VERSION: u8 = 6;
 
 /// Bytes that are not a message.
 #[derive(Debug, thiserror::Error)]

@@ -10,8 +10,8 @@ use crate::ValidatorError;
 const FILE_NAME: &str = "owner";
 /// Raise it with any change to the directory that the last release could misread. A release reads
 /// it before the store, whose files it would take for damaged. Releases 0.2.0 and 0.3.0 wrote 1,
-/// and 0.4.0 to 0.6.0 wrote 2.
-const FORMAT_VERSION: u32 = 3;
+/// 0.4.0 to 0.6.0 wrote 2, and 0.7.0 wrote 3.
+const FORMAT_VERSION: u32 = 4;
 
 /// The validator to which a data directory belongs.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -61,6 +61,13 @@ pub const RELEASE_0_6: Release = Release {
     network_id: "23cc29f04a75890e0d46945cfcc800533bf977ecc1e42a0578e16ef2d201eb6a",
 };
 
+/// Commit 9c6aa7f.
+pub const RELEASE_0_7: Release = Release {
+    version: "0.7.0",
+    archive_name: "network.tar.xz",
+    network_id: "d50f801b9ded73ad3059a544989f237e88bd7ad57d21a90c8cbd7c1efde194aa",
+};
+
 impl Release {
     /// Returns the path of the golden file `name`, which must not be modified.
     pub fn get_path(self, name: &str) -> PathBuf {
@@ -98,6 +105,14 @@ impl Release {
     /// If `tar` fails.
     pub fn extract_payments_into(self, directory: &Path) {
         extract_archive(&self.get_path("payments.tar.xz"), directory);
+    }
+
+    /// Extracts the ledger with scheme payments, of 0.7.0 or later, into the existing `directory`.
+    ///
+    /// # Panics
+    /// If `tar` fails.
+    pub fn extract_scheme_into(self, directory: &Path) {
+        extract_archive(&self.get_path("scheme.tar.xz"), directory);
     }
 }
 

@@ -17,15 +17,20 @@ mod release_0_3;
 mod release_0_4;
 mod release_0_5;
 mod release_0_6;
+mod release_0_7;
 mod repeated_requests;
 #[path = "../support/mod.rs"]
 mod support;
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use pelham_golden::Release;
 use serde_json::Value;
 use support::{CommandResult, build_command_in, wait_until};
+use tempfile::TempDir;
 
 fn run_in(directory: &Path, arguments: &str) -> CommandResult {
     build_command_in(directory, arguments).output().unwrap().into()
@@ -62,8 +67,9 @@ fn finish_ceremony(release: Release, member_count: usize, options: &str) -> Valu
     network_ids.remove(0)
 }
 
-/// Checks the data directories, receipts and proposals of `release`, which is 0.2.0 or later.
-fn assert_offline_checks(release: Release) {
+/// Checks the data directories and receipts of `release`, which is 0.2.0 or later. Returns its files, and
+/// the paths of its proposals.
+fn verify_released_files(release: Release) -> (TempDir, Vec<PathBuf>) {
     let directory = release.extract_network();
     let run_command = |arguments: &str| run_in(directory.path(), arguments);
     for (index, options) in [(0, "--state-file audit.state"), (1, ""), (2, ""), (3, ""), (5, "")] {
@@ -76,11 +82,17 @@ fn assert_offline_checks(release: Release) {
         let options = format!("--genesis genesis.json --payload payloads/{payload}");
         run_command(&format!("verify receipts/{name}.json {options}")).expect_exit(exit_code);
     }
-    run_command("verify receipts/resolved.json --genesis genesis.json").expect_exit(0);
     let proposals = Vec::from_iter(fs::read_dir(directory.path().join("proposals")).unwrap());
     assert_eq!(proposals.len(), 14);
-    for path in proposals.into_iter().map(|entry| entry.unwrap().path()) {
+    (directory, proposals.into_iter().map(|entry| entry.unwrap().path()).collect())
+}
+
+/// Checks the data directories, receipts and proposals of `release`, which is 0.2.0 to 0.6.0.
+fn assert_offline_checks(release: Release) {
+    let (directory, proposals) = verify_released_files(release);
+    run_in(directory.path(), "verify receipts/resolved.json --genesis genesis.json").expect_exit(0);
+    for path in proposals {
         let show = format!("approve {} --show --config operator-3/client.toml", path.display());
-        run_command(&show).expect_error(0, "each operator must approve it again");
+        run_in(directory.path(), &show).expect_error(0, "each operator must approve it again");
     }
 }

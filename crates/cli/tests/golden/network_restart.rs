@@ -109,3 +109,8 @@ fn restart_of_release_0_5_finishes() {
 fn restart_of_release_0_6_finishes() {
     check_continued_incident("0.6.0", 3, [Value::Null, Value::Null]);
 }
+
+#[test]
+fn restart_of_release_0_7_finishes() {
+    check_continued_incident("0.7.0", 3, [Value::Null, Value::Null]);
+}

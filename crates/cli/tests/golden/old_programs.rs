@@ -1,8 +1,8 @@
-//! The program of release 0.6.0 is refused by today's directories and networks, and changes nothing.
+//! The programs of releases 0.6.0 and 0.7.0 are refused by today's directories and networks, and change nothing.
 
 use std::process::Command;
 
-use pelham_golden::{RELEASE_0_2, RELEASE_0_6};
+use pelham_golden::{RELEASE_0_2, RELEASE_0_6, RELEASE_0_7, Release};
 use pelham_types::ValidatorIndex;
 
 use crate::{
@@ -16,40 +16,47 @@ use crate::{
     },
 };
 
-fn build_released_command() -> Command {
-    Command::new(std::env::var("RELEASED_PROGRAM_0_6").unwrap())
+const PROGRAM_0_6: &str = "RELEASED_PROGRAM_0_6";
+const PROGRAM_0_7: &str = "RELEASED_PROGRAM_0_7";
+
+/// `program` is the name of the environment variable that has its path.
+fn build_released_command(program: &str) -> Command {
+    Command::new(std::env::var(program).unwrap())
 }
 
-fn run_released_program(test: &TestCluster, config: &str, arguments: &str) -> CommandResult {
-    let mut command = build_released_command();
+fn run_released_program(
+    program: &str,
+    test: &TestCluster,
+    config: &str,
+    arguments: &str,
+) -> CommandResult {
+    let mut command = build_released_command(program);
     command.args(arguments.split(' ')).args(["--config", &format!("cluster/members/{config}")]);
     command.current_dir(test.get_path("")).output().unwrap().into()
 }
 
-fn start_released_validators(test: &mut TestCluster, indexes: std::ops::Range<u16>) {
+fn start_released_validators(program: &str, test: &mut TestCluster, indexes: std::ops::Range<u16>) {
     for index in indexes {
-        let mut command = build_released_command();
+        let mut command = build_released_command(program);
         command.args(["validator", "run"]);
         let child = test.cluster.start_child(ValidatorIndex(index), command).unwrap();
         test.validators[usize::from(index)] = Some(child);
     }
 }
 
-#[test]
-#[ignore = "needs RELEASED_PROGRAM_0_6"]
-fn old_validator_refuses_an_upgraded_directory() {
+fn check_upgraded_directory(program: &str, release: Release) {
     let assert_refused = |test: &TestCluster| {
         let directory = test.cluster.get_data_directory(ValidatorIndex(0));
         let files = read_files(&directory);
         for command in
             ["validator run", "audit", "validator restart-network --directory x --incident y"]
         {
-            run_released_program(test, "0/validator.toml", command)
-                .expect_error(2, "owner has format version 3");
+            run_released_program(program, test, "0/validator.toml", command)
+                .expect_error(2, "owner has format version 4");
             assert_unchanged(&directory, &files, command);
         }
     };
-    let mut golden = extract_payments(RELEASE_0_6);
+    let mut golden = extract_payments(release);
     golden.interrupt_upgrades();
     assert_refused(&golden.test);
     golden.test.start_validators(0..6);
@@ -57,25 +64,23 @@ fn old_validator_refuses_an_upgraded_directory() {
     assert_refused(&golden.test);
 }
 
-#[test]
-#[ignore = "needs RELEASED_PROGRAM_0_6"]
-fn old_program_refuses_a_new_network() {
+fn check_new_network(program: &str) {
     let test = TestCluster::create();
     for (config, command) in [("0/validator.toml", "validator run"), ("0/client.toml", "balance")] {
-        run_released_program(&test, config, command).expect_error(2, "has format_version 3");
+        run_released_program(program, &test, config, command)
+            .expect_error(2, "has format_version 3");
     }
 }
 
-#[test]
-#[ignore = "needs RELEASED_PROGRAM_0_6"]
-fn old_client_pays_nothing_on_an_upgraded_network_and_an_old_validator_joins_late() {
-    let mut golden = extract_payments(RELEASE_0_6);
+fn check_upgraded_network(program: &str, release: Release) {
+    let mut golden = extract_payments(release);
     let test = &mut golden.test;
     // The old client can reach one validator of its own release.
-    start_released_validators(test, 5..6);
+    start_released_validators(program, test, 5..6);
     test.start_validators(0..5);
     let transfer = "transfer --to 1 --amount 1 --currency EUR --id OLD-1 --timeout 3";
-    run_released_program(test, "0/client.toml", transfer).expect_error(3, "nothing is sent");
+    run_released_program(program, test, "0/client.toml", transfer)
+        .expect_error(3, "nothing is sent");
     test.kill_validators([5]);
     test.start_validators([5]);
     assert_eq!(
@@ -89,16 +94,53 @@ fn old_client_pays_nothing_on_an_upgraded_network_and_an_old_validator_joins_lat
 
 #[test]
 #[ignore = "needs RELEASED_PROGRAM_0_6"]
+fn validator_of_0_6_refuses_an_upgraded_directory() {
+    check_upgraded_directory(PROGRAM_0_6, RELEASE_0_6);
+}
+
+#[test]
+#[ignore = "needs RELEASED_PROGRAM_0_6"]
+fn program_of_0_6_refuses_a_new_network() {
+    check_new_network(PROGRAM_0_6);
+}
+
+#[test]
+#[ignore = "needs RELEASED_PROGRAM_0_6"]
+fn client_of_0_6_pays_nothing_on_an_upgraded_network_and_its_validator_joins_late() {
+    check_upgraded_network(PROGRAM_0_6, RELEASE_0_6);
+}
+
+#[test]
+#[ignore = "needs RELEASED_PROGRAM_0_7"]
+fn validator_of_0_7_refuses_an_upgraded_directory() {
+    check_upgraded_directory(PROGRAM_0_7, RELEASE_0_7);
+}
+
+#[test]
+#[ignore = "needs RELEASED_PROGRAM_0_7"]
+fn program_of_0_7_refuses_a_new_network() {
+    check_new_network(PROGRAM_0_7);
+}
+
+#[test]
+#[ignore = "needs RELEASED_PROGRAM_0_7"]
+fn client_of_0_7_pays_nothing_on_an_upgraded_network_and_its_validator_joins_late() {
+    check_upgraded_network(PROGRAM_0_7, RELEASE_0_7);
+}
+
+#[test]
+#[ignore = "needs RELEASED_PROGRAM_0_6"]
 fn registrations_and_migrations_of_0_6_count_on_a_network_of_0_2() {
-    let mut golden = extract_payments(RELEASE_0_2);
+    let (program, mut golden) = (PROGRAM_0_6, extract_payments(RELEASE_0_2));
     let test = &mut golden.test;
-    start_released_validators(test, 0..6);
+    start_released_validators(program, test, 0..6);
     test.cluster.wait_until_ready((0..6).map(ValidatorIndex), TIMEOUT).unwrap();
     for (member, arguments) in &REGISTRATIONS[..3] {
         let config = format!("{member}/client.toml");
-        run_released_program(test, &config, &format!("register {arguments}")).expect_exit(0);
+        run_released_program(program, test, &config, &format!("register {arguments}"))
+            .expect_exit(0);
     }
-    run_released_program(test, "0/client.toml", "migrate").expect_exit(0);
+    run_released_program(program, test, "0/client.toml", "migrate").expect_exit(0);
     test.kill_validators(0..6);
     test.start_validators(0..6);
 

@@ -5,7 +5,8 @@ use std::{fs, thread};
 
 use pelham_config::{load_secret, save_secret};
 use pelham_golden::{
-    RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, RELEASE_0_5, RELEASE_0_6, Release,
+    RELEASE_0_1, RELEASE_0_2, RELEASE_0_3, RELEASE_0_4, RELEASE_0_5, RELEASE_0_6, RELEASE_0_7,
+    Release,
 };
 use pelham_types::ClientKeys;
 use serde_json::Value;
@@ -254,4 +255,9 @@ fn no_request_of_release_0_5_pays_again() {
 #[test]
 fn no_request_of_release_0_6_pays_again() {
     check_release(RELEASE_0_6, false, &LOST_KEY_ANSWERS);
+}
+
+#[test]
+fn no_request_of_release_0_7_pays_again() {
+    check_release(RELEASE_0_7, false, &LOST_KEY_ANSWERS);
 }

@@ -1,11 +1,11 @@
 //! Crashes, power loss and damaged files.
 
 use pelham_execution::{
-    StoreError, discard_store, open_store,
+    INDEX_NAME, StoreError, discard_store, open_store,
     testing::{TestChain, audit_directory},
 };
 use pelham_faultfs::MemoryFileSystem;
-use pelham_storage::{Access, FileSystem};
+use pelham_storage::{Access, FileSystem, IdIndex, IdIndexConfig, IdIndexImporter};
 use pelham_types::{
     AccountId, OPERATOR, ValidatorIndex,
     peer_protocol::{PeerRequest, PeerResponse},
@@ -16,6 +16,22 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     OWN_INDEX, build_chain, check_certified_heights, check_height, execute_chain, open_validator,
 };
+
+#[test]
+fn undecodable_checkpoint_with_a_valid_checksum_is_refused_and_discards_nothing() {
+    let chain = build_chain(10);
+    let (disk, _) = execute_chain(&chain, true);
+    let write_state = |state| {
+        let config = IdIndexConfig::default();
+        IdIndexImporter::create(disk.clone(), INDEX_NAME, config).unwrap().finish(state).unwrap();
+    };
+    let state = IdIndex::read_user_state(&*disk, INDEX_NAME).unwrap().unwrap();
+    write_state([&state[..], &[0]].concat());
+    let files = disk.list_files().unwrap();
+    let result = open_validator(&disk, &chain).map(drop);
+    assert!(matches!(result, Err(StoreError::UndecodableCheckpoint(_))), "{result:?}");
+    assert_eq!(disk.list_files().unwrap(), files);
+}
 
 #[test]
 fn crashes_at_random_disk_operations_never_change_a_result() {
