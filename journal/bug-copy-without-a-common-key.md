@@ -19,5 +19,6 @@ The default settings get no further key.
 
 **Still open.** Payments of 0.7.0 have no copy key, and neither has one from before the other type's registration. Two connectors of one bank that disagree on `unique_transaction_id` derive different keys.
 Closing that needs a copy key on every payment, which adds an entry to the main job, or the setting in the certified registration.
+Test: `known_issue_a_regenerated_uetr_pays_again_through_a_connector_with_another_setting`.
 
 **Tests.** `a_copy_of_the_other_type_is_a_duplicate_under_any_two_elements`, `a_reusable_transaction_id_still_stops_a_copy_with_a_regenerated_uetr`, and the payment model.

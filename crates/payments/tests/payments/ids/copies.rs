@@ -288,3 +288,13 @@ fn known_issue_an_altered_copy_of_an_unreadable_old_payment_pays_again() {
     fixture.settle_transaction(DEBTOR, Credit { uetr: Some(Uuid(2)), ..Credit::new(1) });
     assert_eq!(fixture.get_net_paid_amount(), 200);
 }
+
+/// The setting is in each connector's own file, and decides which keys it derives.
+#[test]
+fn known_issue_a_regenerated_uetr_pays_again_through_a_connector_with_another_setting() {
+    let fixture = Fixture::new(Uetr);
+    fixture.settle_transaction(DEBTOR, Credit::new(1));
+    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = false);
+    fixture.settle_transaction(DEBTOR, Credit { uetr: Some(Uuid(2)), ..Credit::new(1) });
+    assert_eq!(fixture.get_net_paid_amount(), 200);
+}
