@@ -296,16 +296,17 @@ def has_expected_keys(
         is_text = owner.id_reference != entry.instruction.id
         attempts = record.attempts[entry.instruction.key]
         return len(actual) <= (is_text and any(item.interface == "command" for item in attempts))
-    return actual == {(value, 0) for value in owner.list_keys()}
+    expected = {(value, 0) for value in owner.list_keys()}
+    return expected <= actual and len(actual - expected) == (owner.copy_key is not None)
 
 
 def check_references(record: IdentityRecord) -> Iterator[str]:
-    """No id, `UETR` or unique `TxId` of a member settles twice, through any interfaces."""
+    """No id, `UETR`, unique `TxId` or copy key of a member settles twice, in any interface."""
     counts = Counter(
         (key[0], value)
         for key, owner in record.owners.items()
         if record.entries[key].outcome == "settled"
-        for value in {key[1], *owner.list_keys()}
+        for value in {key[1], owner.copy_key or key[1], *owner.list_keys()}
     )
     yield from (f"{key} has settled {count} times" for key, count in counts.items() if count > 1)
 
@@ -322,12 +323,27 @@ def check_returns(record: IdentityRecord) -> Iterator[str]:
 
 
 def check_closes(record: IdentityRecord) -> Iterator[str]:
-    """An id is closed only by a resolution, for a key that is in use, or for an excess return."""
+    """An id is closed only by a resolution, as a duplicate or an added key, or for an excess."""
     for key, entry in record.entries.items():
         if entry.instruction.creditor != OPERATOR or entry.outcome in ("recorded", "applied"):
             continue
-        if not any(is_cause(record, item, entry) for item in record.attempts[key]):
+        has_cause = any(is_cause(record, item, entry) for item in record.attempts[key])
+        if not has_cause and not is_added_key(record, entry):
             yield f"no request explains {entry}"
+
+
+def is_added_key(record: IdentityRecord, close: Entry) -> bool:
+    """Returns whether a repeat of the settled payment behind `close` has added that key."""
+    key = (close.instruction.debtor, close.related_id or "")
+    owner = record.owners.get(key)
+    return (
+        owner is not None
+        and record.entries[key].outcome == "settled"
+        and any(
+            close.instruction.id in item.request.list_keys() and is_matching(item.request, owner)
+            for item in record.attempts[key]
+        )
+    )
 
 
 def is_cause(record: IdentityRecord, answer: Answer, close: Entry) -> bool:
@@ -338,7 +354,10 @@ def is_cause(record: IdentityRecord, answer: Answer, close: Entry) -> bool:
         holder = record.entries.get((request.debtor, close.related_id or ""))
         is_sole_return = request.message_type == RETURN and not request.return_id
         keys = {derive_slot_id(request, 1)} if is_sole_return else request.list_keys()
-        return bool(holder and holder.cursor < close.cursor and close.related_id in keys)
+        owner = record.owners.get((request.debtor, holder.related_id or "")) if holder else None
+        is_copy = bool(owner and request.copy_key and owner.copy_key == request.copy_key)
+        has_key = close.related_id in keys or is_copy
+        return bool(holder and holder.cursor < close.cursor and has_key)
     if request.message_type != RETURN or answer.action != "pay":
         return False
     original_key = (request.creditor, request.original_id)

@@ -101,7 +101,13 @@ class Request:
         """What a payment with a reusable `TxId` uses up in its place. The hash is unspecified."""
         if self.debtor != REUSING_MEMBER or not self.transaction_id:
             return None
-        return (self.transaction_id, self.end_to_end_id, self.message_id, self.creditor, self.amount)
+        return (
+            self.transaction_id,
+            self.end_to_end_id,
+            self.message_id,
+            self.creditor,
+            self.amount,
+        )
 
     def encode_amount(self, name: str) -> str:
         return f'<{name} Ccy="{CURRENCY}">{format_amount(self.amount, CURRENCY)}</{name}>'
