@@ -3,6 +3,8 @@
 //! Only direct children of the transaction count, so the parties of a cover payment's underlying
 //! transfer are never used.
 
+mod debtors;
+
 use std::{fmt, ops::RangeInclusive};
 
 use pelham_types::{
@@ -10,6 +12,7 @@ use pelham_types::{
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
 
+pub use self::debtors::Debtors;
 use crate::{
     Reason, Rejection,
     document::{find_text, has_text},

@@ -4,7 +4,7 @@ use pelham_types::{AccountId, ReasonCode};
 
 use crate::{
     OriginalPayment, Rejection,
-    agents::{Agents, Institution, Routing},
+    agents::{Agents, Debtors, Institution, Routing},
     document::find_text,
     envelope::Envelope,
     message::check_transaction_count,
@@ -78,19 +78,14 @@ impl Answer {
         items.map(parse_answer).collect::<Result<_, _>>().map(Some)
     }
 
-    /// Checks that `signer` sends the answer, and returns the payment's debtor: the first member among
-    /// `InstdAgt`, `AppHdr/To` and `OrgnlTxRef/DbtrAgt`.
-    pub fn resolve_debtor(
+    /// Checks that `signer` sends the answer, and returns the payment's possible debtors. They follow from the
+    /// first bank of the network among `InstdAgt`, `AppHdr/To` and `OrgnlTxRef/DbtrAgt`.
+    pub fn resolve_debtors(
         &self,
         routing: Routing,
         signer: AccountId,
-    ) -> Result<AccountId, Rejection> {
-        let find_member = self.agents.check_senders(routing, signer)?;
-        let mut agents = self.agents.get_receivers()[0].iter().chain(&self.original_debtor);
-        agents.find_map(|agent| find_member(agent).transpose()).unwrap_or_else(|| {
-            let detail = "neither InstdAgt nor OrgnlTxRef/DbtrAgt names the member that pays";
-            Err(reject_malformed(detail))
-        })
+    ) -> Result<Debtors, Rejection> {
+        self.agents.resolve_debtors(routing, signer, self.original_debtor.as_ref())
     }
 }
 

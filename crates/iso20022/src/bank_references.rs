@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 
 use crate::{
     References,
+    attachment::extract_message,
     document::{decode_text, find_text, get_text},
     envelope::Envelope,
     message_type::MessageType,
@@ -114,7 +115,8 @@ impl BankReferences {
     }
 
     fn parse_message(id: TransferId, payload: &[u8]) -> Option<Self> {
-        let text = decode_text(payload).ok()?;
+        let message = extract_message(payload)?;
+        let text = decode_text(&message).ok()?;
         let document = Document::parse(&text).ok()?;
         let envelope = Envelope::locate_parts(&document).ok()?;
         let element = select_transaction(&envelope, &envelope.list_transactions(), id);

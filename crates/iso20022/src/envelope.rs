@@ -164,6 +164,12 @@ impl<'a, 'input> Envelope<'a, 'input> {
         })
     }
 
+    /// Refuses a document that stricter XML parsers refuse. An earlier release may have sent it.
+    pub fn check_namespaces(&self) -> Result<(), Rejection> {
+        let error = self.body.get_document().get_namespace_error();
+        error.map_or(Ok(()), |error| Err(MessageError::NotWellFormed(error.into()).into()))
+    }
+
     /// Iterates over the envelope's own elements beside the body and the application header.
     pub fn iter_free_elements(&self) -> impl Iterator<Item = Node<'a, 'input>> {
         let parts = [Some(self.body), self.application_header].into_iter().flatten();

@@ -10,6 +10,7 @@ mod agents;
 mod ambiguity;
 mod amounts;
 mod answer;
+mod attachment;
 mod bank_references;
 pub mod camt053;
 mod cash_entry;
@@ -37,7 +38,7 @@ mod transaction;
 mod tree;
 mod writer;
 
-pub use agents::Routing;
+pub use agents::{Debtors, Routing};
 pub use answer::Answer;
 pub use bank_references::{BankReferences, format_return_reference, parse_return_reference};
 pub use document::MAX_MESSAGE_BYTES;
@@ -48,7 +49,7 @@ pub use message_type::CREDIT_TRANSFER_TYPES;
 pub use notice::Notice;
 pub use original::OriginalPayment;
 pub use parties::Parties;
-pub use payload_check::{Contradiction, PayloadContext};
+pub use payload_check::{CheckedPayload, Contradiction, PayloadContext, list_debtor_members};
 pub use payment::{Payment, parse_positive_amount};
 pub use reason::{Reason, Rejection};
 pub use references::{

@@ -5,13 +5,14 @@ use std::{borrow::Cow, sync::Arc};
 use crate::{
     OriginalPayment, Rejection, Transaction,
     agents::Agents,
-    ambiguity::check_payment_message,
+    ambiguity::{CheckedValues, check_payment_message},
     amounts::check_totals,
     document::{decode_text, find_text},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
     split::Frame,
+    structure::check_structure,
     transaction::Group,
     tree::{Document, Node},
 };
@@ -31,6 +32,8 @@ pub struct Message<'a> {
     /// Why none of the transactions may be paid. They are still listed, because an earlier release
     /// may have paid them.
     pub rejection: Option<Rejection>,
+    /// Whether `rejection` is only for a rule that release 0.7.0 did not have.
+    pub is_only_ambiguous: bool,
     /// Present if there are several transactions: the frames for several creditors and for one.
     frames: Option<[Frame; 2]>,
     /// Whether all transactions name their creditor in the same words.
@@ -96,9 +99,12 @@ impl<'a> Message<'a> {
         }
         check_transaction_count(envelope.group_header, elements.len())?;
         let amount_names = message_type.get_amount_names();
-        let rejection = check_payment_message(&envelope, &elements)
+        let rejection = check_payment_message(&envelope, &elements, CheckedValues::All)
             .and_then(|()| check_totals(envelope.group_header, &elements, amount_names))
             .err();
+        let is_only_ambiguous = rejection.is_some()
+            && envelope.check_content().and_then(|()| check_structure(&envelope)).is_ok()
+            && check_totals(envelope.group_header, &elements, amount_names).is_ok();
         let (group, mut originals) = (Arc::new(Group::parse(&envelope)), originals.into_iter());
         let transactions: Vec<_> = (elements.iter())
             .map(|element| Transaction::parse(*element, &group, originals.next()))
@@ -110,7 +116,17 @@ impl<'a> Message<'a> {
             left == right
         });
         let (name, id) = (envelope.name, group.id.clone());
-        Ok(Self { name, id, transactions, rejection, frames, has_equal_receivers, bytes, text })
+        Ok(Self {
+            name,
+            id,
+            transactions,
+            rejection,
+            is_only_ambiguous,
+            frames,
+            has_equal_receivers,
+            bytes,
+            text,
+        })
     }
 
     /// Returns the parts that, concatenated, are the message with only the transaction at `index`.

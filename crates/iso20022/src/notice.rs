@@ -56,7 +56,8 @@ impl Notice {
         }
         let id = envelope.find_message_id().filter(|text| !is_placeholder(text));
         let is_request = envelope.message_type == MessageType::CancellationRequest;
-        let payments = parse_payments(&envelope, &elements);
+        let payments =
+            envelope.check_namespaces().and_then(|()| parse_payments(&envelope, &elements));
         let select_rejection = |later: Rejection| payments.clone().err().unwrap_or(later);
         Ok(Self {
             type_name: envelope.get_type_name().into(),
@@ -88,7 +89,7 @@ impl Notice {
                 reject_malformed("the message has no MsgId, Assgnmt/Id or AppHdr/BizMsgIdr")
             })?,
             is_request: false,
-            payments: Ok(Vec::new()),
+            payments: envelope.check_namespaces().map(|()| Vec::new()),
             content_digest: hash_content(envelope.body, &["CreDtTm"]),
             agents: Agents::parse_other(&envelope),
             name: envelope.name,

@@ -2,23 +2,28 @@
 //!
 //! The debtor writes both, and no validator can read the payload. A creditor credits the amount that a
 //! message states, and answers by its references and its sender.
+//!
+//! Nothing in an entry tells which release sent it. So a payload is refused only for a value that a creditor could
+//! act on, and not for every rule that a new message must keep.
 
-use memchr::memmem;
+use std::borrow::Cow;
+
 use pelham_types::{
-    Configuration, Entry, Kind, Outcome, Role,
+    AccountId, Configuration, Entry, Kind, Outcome, Role,
     input::{Notation, parse_amount},
 };
 
 use crate::{
-    BankReferences, IdElement, References, Routing,
+    BankReferences, IdElement, References,
     agents::Agents,
-    ambiguity::{check_payment_message, has_plain_encoding},
+    ambiguity::{CheckedValues, check_payment_message, get_reference_names},
     amounts::{check_instructed_amount, check_totals},
+    attachment::{extract_message, may_state_amount},
     bank_references::select_transaction,
     derive_return_id,
     document::{decode_text, get_text},
     envelope::Envelope,
-    message_type::{CREDIT_TRANSFER_TYPES, MessageType},
+    message_type::MessageType,
     tree::{Document, Node},
 };
 
@@ -30,7 +35,7 @@ pub enum Contradiction {
     Amount,
     #[error("the payload's references do not identify its ledger entry")]
     References,
-    #[error("the payload names another member as its sender or debtor bank")]
+    #[error("the payload names another member as its sender")]
     Sender,
     #[error("the payload is a malformed payment message, or a message of the wrong type")]
     Structure,
@@ -43,8 +48,19 @@ pub struct PayloadContext<'a> {
     pub configuration: &'a Configuration,
     /// The entry.
     pub entry: &'a Entry,
-    /// The Unix time of its block.
-    pub time_ms: u64,
+    /// Whether the payment has settled. Then only its amounts are compared: the creditor has the money, whichever
+    /// payment an answer selects. No configuration changes that verdict.
+    pub is_settled: bool,
+}
+
+/// A payload that agrees with its entry.
+#[derive(Clone, Debug)]
+pub struct CheckedPayload {
+    /// The references to show.
+    pub references: BankReferences,
+    /// The type and the references of a credit transfer that awaits an answer, if the configuration has no
+    /// registered element of its debtor. The caller must check that the registered one gives the entry's id.
+    pub unconfirmed_identity: Option<(&'static str, References)>,
 }
 
 impl PayloadContext<'_> {
@@ -55,32 +71,36 @@ impl PayloadContext<'_> {
     }
 
     /// Like [`BankReferences::parse`], but fails if `payload` contradicts the entry. References that do not
-    /// identify the entry are omitted, or are a contradiction if it is answerable.
-    ///
-    /// If the configuration lacks the debtor's registered element, any element may identify the entry.
+    /// identify the entry are omitted, or are a contradiction if it is answerable and has not settled.
     pub fn check_payload(
         &self,
         reference: Option<&str>,
         payload: &[u8],
-    ) -> Result<BankReferences, Contradiction> {
-        let text = decode_text(payload).ok();
+    ) -> Result<CheckedPayload, Contradiction> {
+        let message = extract_message(payload);
+        let text = message.as_deref().and_then(|message| decode_text(message).ok());
         let document = text.as_deref().and_then(|text| Document::parse(text).ok());
-        let stated = match document.as_ref().and_then(|x| Envelope::locate_parts(x).ok()) {
-            Some(envelope) => self.check_message(&envelope)?,
-            None if !self.is_legacy() && may_state_amount(payload) => {
+        let envelope = document.as_ref().and_then(|x| Envelope::locate_parts(x).ok());
+        let stated = match &envelope {
+            Some(envelope) => self.check_message(envelope)?,
+            None if !self.is_legacy() && message.as_deref().is_none_or(may_state_amount) => {
                 return Err(Contradiction::Structure);
             }
             None => BankReferences::default(),
         };
-        Ok(stated.add_ledger_references(self.entry, reference, payload))
+        let unconfirmed_identity = (envelope.map(|envelope| envelope.message_type))
+            .filter(|x| self.needs_selectors() && x.is_credit_transfer())
+            .filter(|x| self.find_element(x.get_name()).is_none())
+            .map(|message_type| (message_type.get_name(), stated.to_references()));
+        // A message inside other text has never added references to an item or a camt.054.
+        let is_whole = matches!(message, Some(Cow::Borrowed(x)) if x.len() == payload.len());
+        let stated = if is_whole { stated } else { BankReferences::default() };
+        let references = stated.add_ledger_references(self.entry, reference, payload);
+        Ok(CheckedPayload { references, unconfirmed_identity })
     }
 
-    /// Returns the type of a credit transfer with `references`, if the configuration has no element of the
-    /// debtor for it.
-    pub fn find_unregistered_type(&self, references: &BankReferences) -> Option<&'static str> {
-        let name = references.message_type.as_deref()?;
-        let type_name = CREDIT_TRANSFER_TYPES.into_iter().find(|x| name.starts_with(x))?;
-        self.find_element(type_name).is_none().then_some(type_name)
+    fn needs_selectors(&self) -> bool {
+        self.is_answerable() && !self.is_settled
     }
 
     fn find_element(&self, type_name: &str) -> Option<IdElement> {
@@ -111,12 +131,18 @@ impl PayloadContext<'_> {
             let is_other = amount.is_some_and(|amount| amount != self.entry.instruction.amount);
             return if is_other { Err(Contradiction::Amount) } else { Ok(stated) };
         }
-        if role != Role::Payment || check_payment_message(envelope, &elements).is_err() {
+        let id_name = self.find_element(message_type.get_name()).map(|x| [x.get_name()]);
+        let values = match &id_name {
+            _ if !self.needs_selectors() => CheckedValues::Amounts,
+            Some(name) => CheckedValues::Selectors(name),
+            None => CheckedValues::Selectors(get_reference_names(message_type)),
+        };
+        if role != Role::Payment || check_payment_message(envelope, &elements, values).is_err() {
             return Err(Contradiction::Structure);
         }
         self.check_amounts(envelope, &elements)?;
         let only = element.filter(|_| elements.len() == 1 && self.has_id(envelope, &stated));
-        match (only, self.is_answerable()) {
+        match (only, self.needs_selectors()) {
             (Some(element), true) => self.check_sender(envelope, element).map(|()| stated),
             (Some(_), false) => Ok(stated),
             (None, true) => Err(Contradiction::References),
@@ -162,33 +188,30 @@ impl PayloadContext<'_> {
         }
     }
 
-    /// An id is unique only for its debtor, so an answer to another member could select another payment.
     fn check_sender(&self, envelope: &Envelope, element: Node) -> Result<(), Contradiction> {
-        let group = Agents::parse_group(envelope);
-        let agents = match envelope.message_type {
-            MessageType::Return => Agents::parse_return(element, &group),
-            _ => Agents::parse_transaction(element, &group),
-        };
-        let routing = Routing::new(self.configuration, self.time_ms);
-        match agents.map(|agents| agents.names_other_debtor(routing, self.entry.debtor)) {
-            Ok(false) => Ok(()),
-            Ok(true) => Err(Contradiction::Sender),
-            Err(_) => Err(Contradiction::Structure),
-        }
+        let agents = parse_agents(envelope, element).ok_or(Contradiction::Structure)?;
+        let is_misdirected = agents.misdirects_answer(self.configuration, self.entry);
+        if is_misdirected { Err(Contradiction::Sender) } else { Ok(()) }
     }
 }
 
-/// Returns whether another XML parser may find a settlement amount in `payload`, also in another encoding or
-/// through entities.
-fn may_state_amount(payload: &[u8]) -> bool {
-    const EBCDIC_DECLARATION: &[u8] = b"\x4c\x6f\xa7\x94";
-    let is_padding = |byte: &u8| matches!(byte, 0 | 0xbb | 0xbf | 0xef | 0xfe | 0xff);
-    let bytes = payload.iter().copied().filter(|byte| !is_padding(byte));
-    let mut bytes = bytes.skip_while(u8::is_ascii_whitespace).peekable();
-    if bytes.peek() != Some(&b'<') {
-        return payload.starts_with(EBCDIC_DECLARATION);
+/// Returns each member that a sender or the debtor's bank in the message `payload` may stand for.
+pub fn list_debtor_members(configuration: &Configuration, payload: &[u8]) -> Vec<AccountId> {
+    let list_members = || {
+        let message = extract_message(payload)?;
+        let text = decode_text(&message).ok()?;
+        let document = Document::parse(&text).ok()?;
+        let envelope = Envelope::locate_parts(&document).ok()?;
+        let agents = parse_agents(&envelope, *envelope.list_transactions().first()?)?;
+        Some(Vec::from_iter(agents.list_debtor_members(configuration)))
+    };
+    list_members().unwrap_or_default()
+}
+
+fn parse_agents(envelope: &Envelope, element: Node) -> Option<Agents> {
+    let group = Agents::parse_group(envelope);
+    match envelope.message_type {
+        MessageType::Return => Agents::parse_return(element, &group).ok(),
+        _ => Agents::parse_transaction(element, &group).ok(),
     }
-    let text = Vec::from_iter(bytes);
-    !has_plain_encoding(&text)
-        || ["IntrBkSttlmAmt", "!ENTITY"].iter().any(|x| memmem::find(&text, x.as_bytes()).is_some())
 }

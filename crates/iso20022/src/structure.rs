@@ -5,8 +5,6 @@
 
 use std::sync::LazyLock;
 
-use xmlparser::{Token, Tokenizer};
-
 use crate::{
     Rejection,
     envelope::Envelope,
@@ -269,6 +267,18 @@ macro_rules! get_schema {
 
 /// Checks the elements of the message and of its application header.
 pub(crate) fn check_structure(envelope: &Envelope) -> Result<(), Rejection> {
+    check_structure_and_values(envelope, &|_| None)
+}
+
+/// Like [`check_structure`]. Also refuses each element with a value for which `find_problem` returns a text.
+pub(crate) fn check_structure_and_values(
+    envelope: &Envelope,
+    find_problem: &impl Fn(Node) -> Option<&'static str>,
+) -> Result<(), Rejection> {
+    // An envelope may declare `root` in its own namespace, so the first child sets the message's.
+    let check_root = |root: Node, schema| {
+        check_element(root, schema, root.get_first_element().unwrap_or(root), find_problem)
+    };
     use MessageType::{CustomerTransfer, InstitutionTransfer};
     let schema = match envelope.message_type {
         CustomerTransfer | InstitutionTransfer => get_schema!(CREDIT_TRANSFER),
@@ -291,22 +301,16 @@ pub(crate) fn check_structure(envelope: &Envelope) -> Result<(), Rejection> {
     }
 }
 
-/// An envelope may declare `root` in its own namespace, so the first child sets the message's.
-fn check_root(root: Node, schema: &Schema) -> Result<(), Rejection> {
-    check_element(root, schema, root.get_first_element().unwrap_or(root))
-}
-
 /// Each child must have the namespace of `first`. Recurses at most as deep as the tables are nested.
 fn check_element<'a, 'input>(
     element: Node<'a, 'input>,
     schema: &Schema,
     first: Node<'a, 'input>,
+    find_problem: &impl Fn(Node) -> Option<&'static str>,
 ) -> Result<(), Rejection> {
     let (hashes, rules) = match schema {
         Schema::Opaque => return Ok(()),
-        Schema::Text if is_interrupted(element) => {
-            let problem =
-                "has a comment, a processing instruction or a CDATA section beside its value";
+        Schema::Text if let Some(problem) = find_problem(element) => {
             return Err(reject_element(element, problem));
         }
         Schema::Text => (&[][..], &[][..]),
@@ -334,25 +338,9 @@ fn check_element<'a, 'input>(
             return Err(reject_element(child, "is repeated; it may occur only once"));
         }
         seen_bits |= rule.bit;
-        check_element(child, &rule.schema, first)?;
+        check_element(child, &rule.schema, first, find_problem)?;
     }
     Ok(())
-}
-
-/// Returns whether a DOM has several nodes for the value of `element`, of which a reader may take only one.
-fn is_interrupted(element: Node) -> bool {
-    let source = &element.get_document().get_input_text()[element.get_range()];
-    // The start tag and the end tag have one each.
-    if source.bytes().filter(|byte| *byte == b'<').count() <= 2 {
-        return false;
-    }
-    let is_node = |token: &Token| match token {
-        Token::Text { text } => !text.trim().is_empty(),
-        _ => matches!(token, Token::Cdata { .. }),
-    };
-    element.iter_child_nodes().any(Node::is_annotation)
-        || (element.get_first_element().is_none()
-            && Tokenizer::from(source).map_while(Result::ok).filter(is_node).count() > 1)
 }
 
 pub(crate) fn reject_element(element: Node, problem: &str) -> Rejection {

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use pelham_client::{CertifiedEntry, TransferContent};
-use pelham_iso20022::{BankReferences, Contradiction, PayloadContext};
-use pelham_types::{Configuration, client_protocol::UnreadablePayload};
+use pelham_iso20022::{BankReferences, CheckedPayload, Contradiction, PayloadContext};
+use pelham_types::{Configuration, Outcome, client_protocol::UnreadablePayload};
 
-use crate::{Ledger, Unavailable};
+use crate::{Ledger, Unavailable, open_payments::find_latest_entry};
 
 /// Why a bank does not get a payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,19 +45,23 @@ impl CheckedContent {
         entry: &CertifiedEntry,
         content: &TransferContent,
     ) -> Self {
-        let context = build_context(configuration, entry);
-        let check_payload = |payload: Bytes| {
-            let references = context.check_payload(content.reference.as_deref(), &payload)?;
-            Ok(Self { payload: Ok(payload), references })
-        };
-        let payload = content.payload.clone().into_result().map_err(PayloadError::from);
-        payload.and_then(check_payload).unwrap_or_else(|x| Self::withhold(entry, content, x))
+        let result = compare_content(build_context(configuration, entry), content);
+        Self::from_result(entry, content, result)
     }
 
-    fn withhold(entry: &CertifiedEntry, content: &TransferContent, error: PayloadError) -> Self {
+    fn from_result(
+        entry: &CertifiedEntry,
+        content: &TransferContent,
+        result: Result<(Bytes, CheckedPayload), PayloadError>,
+    ) -> Self {
         let (first, reference) = (entry.get_first_entry(), content.reference.as_deref());
-        let references = BankReferences::parse(first.get_entry(), reference, &[]);
-        Self { payload: Err(error), references }
+        match result {
+            Ok((payload, checked)) => Self { payload: Ok(payload), references: checked.references },
+            Err(error) => {
+                let references = BankReferences::parse(first.get_entry(), reference, &[]);
+                Self { payload: Err(error), references }
+            }
+        }
     }
 
     /// Returns the contradiction for which the payload is withheld.
@@ -71,31 +75,55 @@ pub fn is_answerable(configuration: &Configuration, entry: &CertifiedEntry) -> b
     build_context(configuration, entry).is_answerable()
 }
 
-/// Like [`CheckedContent::new`]. It also reads the registered element of an answerable payment's debtor, if
-/// the configuration lacks it. Without one, the debtor could later register an element by which the
-/// creditor's answer selects another payment.
+/// Like [`CheckedContent::new`], with the reads that an answerable payment may need: of its debtor's registered
+/// element, and of its outcome before its payload is withheld.
 pub async fn check_content(
     ledger: &impl Ledger,
     entry: &CertifiedEntry,
     content: &TransferContent,
 ) -> Result<CheckedContent, Unavailable> {
+    let mut result = compare_with_registration(ledger, entry, content).await?;
+    if matches!(result, Err(PayloadError::Contradiction(_))) && !entry.get_outcome().is_final() {
+        let latest = Box::pin(find_latest_entry(ledger, entry.clone())).await?;
+        result = Box::pin(compare_with_registration(ledger, &latest, content)).await?;
+    }
+    Ok(CheckedContent::from_result(entry, content, result))
+}
+
+/// Without a registered element, the debtor could later register one by which the creditor's answer selects
+/// another payment.
+async fn compare_with_registration(
+    ledger: &impl Ledger,
+    entry: &CertifiedEntry,
+    content: &TransferContent,
+) -> Result<Result<(Bytes, CheckedPayload), PayloadError>, Unavailable> {
     let configuration = ledger.get_configuration();
-    let checked = CheckedContent::new(&configuration, entry, content);
     let context = build_context(&configuration, entry);
-    let type_name = context.find_unregistered_type(&checked.references);
-    let Some(type_name) = type_name.filter(|_| context.is_answerable()) else { return Ok(checked) };
-    let element = Box::pin(ledger.fetch_element(context.entry.debtor, type_name)).await?;
-    let id = element.and_then(|element| checked.references.to_references().derive_id(element));
-    Ok(match id == Some(context.entry.instruction.id) {
-        true => checked,
-        false => CheckedContent::withhold(entry, content, Contradiction::References.into()),
-    })
+    let result = compare_content(context, content);
+    if let Ok((_, checked)) = &result
+        && let Some((type_name, references)) = &checked.unconfirmed_identity
+    {
+        let element = Box::pin(ledger.fetch_element(context.entry.debtor, type_name)).await?;
+        if element.and_then(|x| references.derive_id(x)) != Some(context.entry.instruction.id) {
+            return Ok(Err(Contradiction::References.into()));
+        }
+    }
+    Ok(result)
+}
+
+fn compare_content(
+    context: PayloadContext,
+    content: &TransferContent,
+) -> Result<(Bytes, CheckedPayload), PayloadError> {
+    let payload = content.payload.clone().into_result()?;
+    let checked = context.check_payload(content.reference.as_deref(), &payload)?;
+    Ok((payload, checked))
 }
 
 fn build_context<'a>(
     configuration: &'a Configuration,
     entry: &'a CertifiedEntry,
 ) -> PayloadContext<'a> {
-    let first = entry.get_first_entry();
-    PayloadContext { configuration, entry: first.get_entry(), time_ms: first.get_header().time_ms }
+    let is_settled = entry.get_outcome() == Outcome::Settled;
+    PayloadContext { configuration, entry: entry.get_first_entry().get_entry(), is_settled }
 }

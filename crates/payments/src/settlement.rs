@@ -5,10 +5,10 @@ use std::{fmt, iter::Sum};
 use bytes::Bytes;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
-    Payment, Reason, References, Rejection, format_time,
+    PayloadContext, Payment, Reason, References, Rejection, format_time,
     pacs002::{LOST_KEY_DETAIL, Original, Status, TransactionStatus},
 };
-use pelham_types::{Entry, Kind, Outcome, Role, TransferId};
+use pelham_types::{AccountId, Configuration, Entry, Kind, Outcome, Role, TransferId};
 use serde::Serialize;
 
 use crate::message::MAX_RETURN_COUNT;
@@ -95,6 +95,24 @@ pub fn build_transfer(payment: Payment, payload: Bytes, deadline_ms: Option<u64>
     let Payment { id, creditor, currency, amount } = payment;
     let transfer = Transfer::new(creditor, currency.code, amount).with_id(id).with_payload(payload);
     Transfer { expires_at_ms: deadline_ms, ..transfer }
+}
+
+/// Applies the creditor's check to the payload of the payment `transfer`, before `debtor` signs it.
+pub fn check_attachment(
+    configuration: &Configuration,
+    debtor: AccountId,
+    transfer: &Transfer,
+) -> Result<(), String> {
+    if transfer.payload.is_empty() {
+        return Ok(());
+    }
+    let is_reserved = matches!(transfer.kind, Kind::Reservation { .. });
+    let outcome = if is_reserved { Outcome::Reserved } else { Outcome::Settled };
+    let entry = &Entry { debtor, instruction: transfer.to_bare_instruction(), outcome };
+    let context = PayloadContext { configuration, entry, is_settled: !is_reserved };
+    context.check_payload(None, &transfer.payload).map(drop).map_err(|contradiction| {
+        format!("{contradiction}, so its creditor would not get it; correct or omit the payload")
+    })
 }
 
 /// Returns whether `result` is the settlement of an earlier submission.

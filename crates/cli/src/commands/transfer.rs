@@ -1,8 +1,9 @@
 //! `pelham transfer`: pays another member and waits for the certified outcome.
 
 use anyhow::ensure;
+use pelham_client::Transfer;
 use pelham_iso20022::Parties;
-use pelham_payments::message::get_routing;
+use pelham_payments::{message::get_routing, settlement::check_attachment};
 use pelham_types::{
     TransferId,
     input::{parse_deadline, parse_transfer_id},
@@ -56,7 +57,11 @@ pub async fn run(
         Ok(id.iter().fold(transfer, |transfer, text| transfer.with_reference(text)))
     };
     let parties = Parties::parse(routing, session.member, from.as_deref(), &to).map_err(refuse);
-    let transfer = match parties.and_then(build_transfer) {
+    let check_payload = |transfer: Transfer| {
+        let (configuration, copy) = (session.get_configuration(), terms.apply_to(transfer.clone()));
+        check_attachment(configuration, session.member, &copy).map(|()| transfer).map_err(refuse)
+    };
+    let transfer = match parties.and_then(build_transfer).and_then(check_payload) {
         Ok(transfer) => transfer,
         Err(refusal) => {
             let parties = Parties::parse_retry(session.get_configuration(), from.as_deref(), &to);

@@ -22,7 +22,6 @@ fn a_transfer_under_the_id_of_a_slot_is_not_shown_as_a_return() {
     let debtor = TestConnector::start(&cluster, 0, "");
     assert_statuses(&debtor, [(PACS008.into(), "ACSC")]);
     assert_statuses(&TestConnector::start(&cluster, 1, ""), [(build_return("R-1", "100"), "ACSC")]);
-    write_files(&cluster, &[("payload", PACS004)]);
     let mut last = Value::Null;
     for (member, id, values) in [
         (1, format!("{UETR}/3"), "1 --currency EUR"),
@@ -31,6 +30,9 @@ fn a_transfer_under_the_id_of_a_slot_is_not_shown_as_a_return() {
         (1, format!("00000001{}/1", &UETR[8..]), "1 --currency EUR"),
         (1, format!("{UETR}/0"), "1 --currency USD"),
     ] {
+        let (amount, currency) = values.split_once(" --currency ").unwrap();
+        let message = build_return("RETURN-1", amount).replace("EUR", currency);
+        write_files(&cluster, &[("payload", &message)]);
         let arguments = format!("--id pacs.004/0/{id} --to 0 --amount {values} --payload payload");
         last = cluster.run_as(member, &format!("transfer {arguments} --json")).expect_json(0);
     }

@@ -111,7 +111,8 @@ fn a_settled_payment_in_an_added_currency_is_never_rejected_in_an_outage() {
 fn one_validator_serves_its_reads_and_receipts_and_other_reads_are_unknown() {
     let mut test = TestCluster::start();
     test.add_francs();
-    fs::write(test.get_path("a.xml"), PACS008).unwrap();
+    fs::write(test.get_path("a.xml"), PACS008.replace("EUR", "CHF").replace("125.50", "1"))
+        .unwrap();
     let payment = "transfer --to 1 --amount 1 --currency CHF --id A --payload a.xml";
     let height = test.run_json("cluster/members/0", payment, 0)["height"].clone();
     // A restart empties the caches, from which one validator could serve the payload.

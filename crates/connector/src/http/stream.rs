@@ -426,7 +426,11 @@ impl PageReader {
             };
             settler.handle_streamed_entry(&entry, checked.as_ref());
             self.page.pop_front();
-            if let Some(checked) = checked.as_ref().filter(|_| !entry.get_outcome().is_final()) {
+            // A withheld payload is checked again if its payment settles.
+            let is_kept = |x: &&CheckedContent| {
+                !entry.get_outcome().is_final() && x.get_contradiction().is_none()
+            };
+            if let Some(checked) = checked.as_ref().filter(is_kept) {
                 let size_bytes = PaymentStream::estimate_bytes(&entry);
                 drop(self.reservations.insert_value(key, checked.clone(), size_bytes));
             }

@@ -6,7 +6,9 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use pelham_client::Transfer;
 use pelham_iso20022::{Parties, Payment, Reason};
 use pelham_payments::{
-    Priority, SettlementMode, Terms, message::get_routing, settlement::build_transfer,
+    Priority, SettlementMode, Terms,
+    message::get_routing,
+    settlement::{build_transfer, check_attachment},
 };
 use pelham_types::{
     AccountId, Configuration, TransferId,
@@ -130,10 +132,13 @@ impl TransferRequest<'_> {
         let (routing, debtor_name) =
             (get_routing(configuration), self.debtor.as_ref().map(|x| &*x.0));
         let parties = Parties::parse(routing, debtor, debtor_name, &self.creditor.0);
-        self.build_transfer(configuration, debtor, parties)
+        let transfer = self.build_transfer(configuration, debtor, parties)?;
+        check_attachment(configuration, debtor, &transfer)
+            .map_err(|message| RequestError { message, unresolved_ids: Some(vec![transfer.id]) })?;
+        Ok(transfer)
     }
 
-    /// Like [`Self::to_transfer`], whatever the directory has now. The transfer must not be sent.
+    /// Like [`Self::to_transfer`], whatever the directory has now and the payload states. The transfer must not be sent.
     pub fn to_retry(
         &self,
         configuration: &Configuration,

@@ -14,7 +14,7 @@ use crate::MessageError;
 const MAX_NAMESPACE_BINDINGS: u32 = 64 << 20;
 
 pub(super) fn parse_document(text: &str) -> Result<Document<'_>, MessageError> {
-    check_limits(text)?;
+    let namespace_error = check_limits(text)?;
     let options = ParsingOptions {
         nodes_limit: MAX_NODE_COUNT,
         namespaces_limit: MAX_NAMESPACE_BINDINGS,
@@ -24,6 +24,7 @@ pub(super) fn parse_document(text: &str) -> Result<Document<'_>, MessageError> {
     let source = roxmltree::Document::parse_with_options(text, options)
         .map_err(|error| MessageError::NotWellFormed(error.to_string()))?;
     let mut document = Document::new(text, source.descendants().len());
+    document.namespace_error = namespace_error;
     copy_children(&mut document, &mut HashMap::new(), source.root(), 0)?;
     Ok(document)
 }
@@ -76,13 +77,17 @@ fn store_text(document: &mut Document, value: &str) -> Span {
     }
 }
 
-/// Tokenizes `text` without recursion, and refuses what would be expensive to build.
-fn check_limits(text: &str) -> Result<(), MessageError> {
+/// Tokenizes `text` without recursion, and refuses what would be expensive to build. Returns the first
+/// result of [`find_namespace_error`].
+fn check_limits(text: &str) -> Result<Option<&'static str>, MessageError> {
+    let mut namespace_error = None;
     // For each open element, the number of attributes of it and its ancestors.
     let mut attribute_counts: Vec<usize> = Vec::new();
     for token in Tokenizer::from(text) {
         let attribute_count = attribute_counts.last().copied().unwrap_or(0);
-        match token.map_err(|error| MessageError::NotWellFormed(error.to_string()))? {
+        let token = token.map_err(|error| MessageError::NotWellFormed(error.to_string()))?;
+        namespace_error = namespace_error.or_else(|| find_namespace_error(token));
+        match token {
             Token::DtdStart { .. } | Token::EmptyDtd { .. } => return Err(MessageError::Doctype),
             Token::ElementStart { .. } if attribute_counts.len() == MAX_DEPTH => {
                 let name = "levels of nested elements";
@@ -109,5 +114,21 @@ fn check_limits(text: &str) -> Result<(), MessageError> {
             _ => {}
         }
     }
-    Ok(())
+    Ok(namespace_error)
+}
+
+/// Returns a violation of the rules for namespaces that `roxmltree` accepts.
+fn find_namespace_error(token: Token) -> Option<&'static str> {
+    match token {
+        Token::ElementEnd { span, .. } if span.starts_with("</:") => {
+            Some("the name in an end tag starts with a colon")
+        }
+        Token::Attribute { prefix, value, .. } if prefix == "xmlns" && value.is_empty() => {
+            Some("a prefix is declared with an empty namespace")
+        }
+        Token::ProcessingInstruction { target, .. } if target.contains(':') => {
+            Some("the target of a processing instruction has a colon")
+        }
+        _ => None,
+    }
 }

@@ -28,6 +28,7 @@ pub(crate) struct Document<'input> {
     nodes: Vec<NodeData>,
     /// Index 0 stands for no namespace.
     namespaces: Vec<Span>,
+    namespace_error: Option<&'static str>,
 }
 
 /// A range in the concatenation of a document's `text` and `decoded_text`.
@@ -106,7 +107,8 @@ impl<'input> Document<'input> {
     fn new(text: &'input str, node_capacity: usize) -> Self {
         let mut nodes = Vec::with_capacity(node_capacity.min(MAX_NODE_COUNT as usize));
         nodes.push(NodeData { range: (0..text.len()).into(), ..NodeData::default() });
-        Self { text, decoded_text: String::new(), nodes, namespaces: vec![Span::default()] }
+        let namespaces = vec![Span::default()];
+        Self { text, decoded_text: String::new(), nodes, namespaces, namespace_error: None }
     }
 
     /// Appends `data` without descendants, and returns its index.
@@ -149,6 +151,12 @@ impl<'input> Document<'input> {
     /// Iterates over all nodes, in document order.
     pub fn iter_descendants(&self) -> impl Iterator<Item = Node<'_, 'input>> {
         self.iter_nodes(0..self.nodes.len() as u32)
+    }
+
+    /// Returns a violation of the rules for namespaces that does not affect the tree. Stricter parsers refuse the
+    /// document, but an earlier release may have paid it.
+    pub fn get_namespace_error(&self) -> Option<&'static str> {
+        self.namespace_error
     }
 
     pub fn get_input_text(&self) -> &'input str {
@@ -201,6 +209,14 @@ impl<'a, 'input> Node<'a, 'input> {
             || self.get_namespace() == other.get_namespace()
     }
 
+    /// Returns whether the element `other` has the same namespace, prefix and local name.
+    pub fn shares_qualified_name(self, other: Self) -> bool {
+        let get_tag = |Self { document, data, .. }: Self| {
+            &document.text[data.range.start as usize..data.name.end as usize]
+        };
+        self.shares_namespace(other) && get_tag(self) == get_tag(other)
+    }
+
     /// Returns the content of a text node.
     #[inline]
     pub fn get_own_text(self) -> Option<&'a str> {
@@ -217,6 +233,11 @@ impl<'a, 'input> Node<'a, 'input> {
     /// Returns the node's bytes in the input.
     pub fn get_range(self) -> Range<usize> {
         self.data.range.to_range()
+    }
+
+    /// Returns the node's text in the input, with its markup.
+    pub fn get_source(self) -> &'input str {
+        &self.document.text[self.get_range()]
     }
 
     /// Returns the line in which the node starts.

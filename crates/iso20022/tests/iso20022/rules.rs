@@ -158,7 +158,7 @@ fn another_business_message_in_the_document_is_refused() {
 fn ambiguous_markup_is_refused_or_read_by_its_namespace() {
     let foreign = "<x:InstdAgt xmlns:x='urn:x'/>";
     assert_results([
-        (edit_text(PACS008, " Ccy=", " xmlns:x='urn:x' x:Ccy='JPY' Ccy="), PAID),
+        (edit_text(PACS008, " Ccy=", " xmlns:x='urn:x' x:Ccy='JPY' Ccy="), "FF01"),
         (edit_text(PACS008, " Ccy=", " xmlns:x='urn:x' x:Ccy="), "FF01"),
         (edit_text(PACS008, "125.50", "1<b>0</b>25.50"), "FF01"),
         (edit_text(PACS008, "125.50", &format!("{}125.50", "0".repeat(510))), "FF01"),

@@ -2,34 +2,40 @@
 //!
 //! Its status is always the payment's. So an answer that is not sent is pending, and says why.
 
-use pelham_client::TransferResult;
+use futures_util::future::try_join_all;
+use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
-    Answer, Reason, Rejection, Routing, StatusQuery,
+    Answer, Debtors, Reason, Rejection, Routing, StatusQuery, list_debtor_members,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
 use pelham_types::AccountId;
 
-use super::{selection::Search, status_query::PreparedQuery};
+use super::{
+    selection::{RETRY_DELAY, Search, Selection},
+    status_query::PreparedQuery,
+};
 use crate::{
     Ledger, OperationResult,
     answers::{NamedPayment, answer_named_payments},
+    open_payments::awaits_answer_of,
     settlement::build_status,
 };
 
-/// An answer, and the debtor of its payment.
+/// An answer, and the possible debtors of its payment.
 pub(super) struct PreparedAnswer {
     answer: Answer,
-    debtor: AccountId,
+    debtors: Debtors,
 }
 
 impl PreparedAnswer {
     pub fn new(routing: Routing, signer: AccountId, answer: Answer) -> Result<Self, Rejection> {
-        let debtor = answer.resolve_debtor(routing, signer)?;
-        if debtor == signer {
+        let mut debtors = answer.resolve_debtors(routing, signer)?;
+        debtors.members.remove(&signer);
+        if debtors.members.is_empty() {
             let detail = format!("only its creditor answers a payment of member {signer}");
             return Err(Rejection::new(Reason::Forbidden, detail));
         }
-        Ok(Self { answer, debtor })
+        Ok(Self { answer, debtors })
     }
 
     /// Returns the status of each of `answers`.
@@ -63,16 +69,75 @@ impl PreparedAnswer {
     }
 
     async fn select_payment(&self, ledger: &impl Ledger) -> NamedPayment {
-        let (original, debtor) = (&self.answer.subject, self.debtor);
-        let search = Search { original, debtor, counterparty: Some(debtor) };
-        let selection = match original.get_type_name().is_some_and(|name| name == "pacs.004") {
-            true => {
-                let query = StatusQuery::from_subject(original.clone());
-                Box::pin(PreparedQuery::select_incoming_return(ledger, query, debtor)).await?
-            }
-            false => search.select_first_entry(ledger).await?,
-        };
+        let mut selection = self.search_debtors(ledger).await?;
+        if selection.as_ref().is_err_and(|rejection| rejection.reason == Reason::UnknownOriginal) {
+            tokio::time::sleep(RETRY_DELAY).await;
+            selection = Box::pin(self.search_debtors(ledger)).await?;
+        }
         Ok(selection.map_err(|rejection| rejection.detail))
+    }
+
+    async fn search_debtors(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
+        let Debtors { members, may_be_forwarded } = &self.debtors;
+        match members.first().filter(|_| members.len() == 1 && !may_be_forwarded) {
+            Some(&debtor) => self.search_debtor(ledger, debtor).await,
+            None => Box::pin(self.select_only_match(ledger)).await,
+        }
+    }
+
+    /// Ids are unique only for a debtor, so the answer counts only if one possible debtor has such a payment.
+    async fn select_only_match(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
+        let (named, member) = (&self.debtors.members, ledger.get_member());
+        let mut debtors = Vec::from_iter(named.iter().copied());
+        if self.debtors.may_be_forwarded {
+            let others = match self.answer.subject.location {
+                Some(location) => Vec::from_iter(
+                    ledger.find_entry_at(location).await?.map(|x| x.get_entry().debtor),
+                ),
+                None => {
+                    let count = ledger.get_configuration().members.len();
+                    (0..).map(AccountId).take(count).collect()
+                }
+            };
+            debtors.extend(others.into_iter().filter(|x| *x != member && !named.contains(x)));
+        }
+        let searches = debtors.into_iter().map(|debtor| self.search_debtor(ledger, debtor));
+        let mut selections = try_join_all(Vec::from_iter(searches)).await?;
+        let mut matches = Vec::new();
+        for first in selections.iter().flatten().filter(|first| awaits_answer_of(first, member)) {
+            let is_named = named.contains(&first.get_entry().debtor) || {
+                let payload = ledger.read_content(first).await?.payload.into_result();
+                list_debtor_members(&ledger.get_configuration(), &payload.unwrap_or_default())
+                    .iter()
+                    .any(|debtor| named.contains(debtor))
+            };
+            matches.extend(is_named.then(|| first.clone()));
+        }
+        Ok(match &matches[..] {
+            [] => selections.swap_remove(0),
+            [only] => Ok(only.clone()),
+            [first, second, ..] => {
+                let [first, second] = [first, second].map(|x| x.get_entry().debtor);
+                let detail = format!(
+                    "payments of members {first} and {second} have these references; name the paying \
+                     member in InstdAgt, or state the location in ClrSysRef"
+                );
+                Err(Rejection::new(Reason::MissingElement, detail))
+            }
+        })
+    }
+
+    async fn search_debtor(
+        &self,
+        ledger: &impl Ledger,
+        debtor: AccountId,
+    ) -> Selection<CertifiedEntry> {
+        let original = &self.answer.subject;
+        if original.get_type_name().is_some_and(|name| name == "pacs.004") {
+            let query = StatusQuery::from_subject(original.clone());
+            return Box::pin(PreparedQuery::select_incoming_return(ledger, query, debtor)).await;
+        }
+        Search { original, debtor, counterparty: Some(debtor) }.select_first_entry(ledger).await
     }
 }
 

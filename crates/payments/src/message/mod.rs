@@ -49,8 +49,10 @@ pub struct PreparedMessage {
     name: Option<String>,
     /// Why the message is refused as a whole.
     rejection: Option<Rejection>,
+    /// Whether release 0.7.0 had no reason for `rejection`.
+    is_only_ambiguous: bool,
     /// Present if the transactions are linked.
-    link: Option<MessageLink>,
+    link: Option<Box<MessageLink>>,
     /// At most one of the remaining fields is non-empty.
     transactions: Vec<PreparedTransaction>,
     notice: Option<Box<PreparedNotice>>,
@@ -90,6 +92,7 @@ impl PreparedMessage {
                 id: message.id,
                 name: Some(message.name),
                 rejection: message.rejection,
+                is_only_ambiguous: message.is_only_ambiguous,
                 ..Self::default()
             },
             Request::Notice(notice) => Self {
@@ -139,7 +142,7 @@ impl PreparedMessage {
     /// Makes all transactions of a credit transfer settle together or not at all. Any other message is
     /// rejected.
     pub fn link_transactions(&mut self, link: MessageLink) {
-        self.link = Some(link);
+        self.link = Some(link.into());
         if self.rejection.is_none() && self.get_credit_transfer_type().is_none() {
             self.reject_message("only the transactions of a pacs.008 or pacs.009 can be linked");
         }
@@ -255,7 +258,7 @@ impl PreparedMessage {
             return self.build_report(join_all(Vec::from_iter(pending)).await);
         }
         // This release sends no transaction of a refused message, but an earlier one may have.
-        if self.rejection.is_some() && !ledger.has_legacy_entries() {
+        if self.rejection.is_some() && !self.is_only_ambiguous && !ledger.has_legacy_entries() {
             return self.build_local_report();
         }
         let (element, max_concurrent_count) = match self.get_credit_transfer_type() {

@@ -15,7 +15,7 @@ use crate::{
     Ledger, Unavailable,
     booking::{build_booking, extract_references},
     links::{find_keyed_entry, follow_links},
-    open_payments::find_latest_entry,
+    open_payments::{awaits_answer_of, find_latest_entry},
 };
 
 /// The bank may know a payment, or its completion, from a validator that is this far ahead of those
@@ -66,18 +66,54 @@ impl Search<'_> {
         Ok(self.check_payment(ledger, &entry).await?.map(|booking| (booking, entry)))
     }
 
-    /// Returns the first entry of the payment that an answer names, and compares only what that has without
-    /// its payload.
+    /// Returns the first entry of the payment that an answer names. Its payload is read only if the entry has no
+    /// hashes of the stated references.
     pub async fn select_first_entry(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
         if let Err(rejection) = self.check_identity(ledger).await? {
             return Ok(Err(rejection));
         }
-        let first = match self.select_known_entry(ledger).await? {
+        let first = match self.select_entry(ledger).await? {
             Ok(entry) => entry.get_first_entry().clone(),
             Err(rejection) => return Ok(Err(rejection)),
         };
         let result = self.check_parties(ledger, &first);
-        Ok(result.and_then(|()| self.check_booking(ledger, &first, None)).map(|_| first))
+        if let Err(rejection) = result.and(self.check_located_id(ledger, &first).await?) {
+            return Ok(Err(rejection));
+        }
+        let result = match self.check_booking(ledger, &first, None) {
+            Err(_) if first.get_entry().instruction.reference_hashes.is_empty() => {
+                Box::pin(self.check_payment(ledger, &first)).await?
+            }
+            result => result,
+        };
+        Ok(result.map(|_| first))
+    }
+
+    /// Checks that each stated registered element gives the id of `entry`, if a location has selected that incoming
+    /// reservation. The location may be a `ClrSysRef` that the debtor wrote into a later message.
+    pub async fn check_located_id(
+        &self,
+        ledger: &impl Ledger,
+        entry: &CertifiedEntry,
+    ) -> Selection<()> {
+        let (first, member) = (entry.get_first_entry(), ledger.get_member());
+        let Some(location) = self.original.location.filter(|_| awaits_answer_of(first, member))
+        else {
+            return Ok(Ok(()));
+        };
+        let (type_name, id) = (self.original.get_type_name(), first.get_entry().instruction.id);
+        let elements = list_elements(ledger, self.debtor, type_name.as_deref()).await?;
+        let has_other_id = |element: &IdElement| {
+            self.original.references.derive_id(*element).is_some_and(|x| x != id)
+        };
+        Ok(elements.into_iter().find(has_other_id).map_or(Ok(()), |element| {
+            let (name, location) = (element.get_name(), format_ledger_reference(location));
+            let detail = format!(
+                "Orgnl{name} does not give the id of the payment at {location}; state OrgnlMsgNmId, and \
+                 no ClrSysRef of the debtor's own"
+            );
+            Err(Rejection::new(Reason::UnknownOriginal, detail))
+        }))
     }
 
     /// Checks that the location or the debtor's registered element selects an incoming payment. Only that

@@ -67,6 +67,9 @@ impl PreparedQuery {
             Ok(entry) => find_latest_entry(ledger, entry).await?,
             Err(rejection) => return Ok(Err(rejection)),
         };
+        if !is_about_return && let Err(rejection) = search.check_located_id(ledger, &entry).await? {
+            return Ok(Err(rejection));
+        }
         let id = entry.get_entry().instruction.id;
         let mut booking = self.check_entry(ledger, &search, &entry).await?;
         let mut result = match entry.get_outcome() {

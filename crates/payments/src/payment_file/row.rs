@@ -13,7 +13,7 @@ use super::{
     id::derive_keys,
     table::Row,
 };
-use crate::settlement::build_transfer;
+use crate::settlement::{build_transfer, check_attachment};
 
 /// A row that passed its checks.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -42,14 +42,19 @@ pub(super) fn check_row(line: u64, row: Row, options: &CheckOptions) -> Result<C
     parties.check_limit(payment.currency, payment.amount)?;
     let payload = parties.encode_payload(row.get_value("payload")?.into(), list_fields(row)?)?;
     let deadline = Some(row.get_value("deadline")?).filter(|text| !text.is_empty());
-    Ok(CheckedRow {
+    let row = CheckedRow {
         line,
         reference: row.get_value("id")?.into(),
         payment,
         has_indirect_creditor: parties.has_indirect_creditor(),
         payload,
         deadline_ms: deadline.map(parse_deadline).transpose().map_err(|error| error.to_string())?,
-    })
+    };
+    if !row.payload.is_empty() {
+        let transfer = build_transfer(payment, row.payload.clone().into(), None);
+        check_attachment(options.routing.configuration, options.signer, &transfer)?;
+    }
+    Ok(row)
 }
 
 /// Returns the declared payload columns and, if there are any, the `payload` column.

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
+mod answer_selection;
 mod answers;
 mod controls;
 mod examples;
@@ -19,3 +20,4 @@ mod proved_answers;
 mod requests;
 mod returns;
 mod selection;
+mod stricter_rules;

@@ -1,14 +1,20 @@
 //! A creditor gets no payload that contradicts its entry, and no status of another payment.
 
-use pelham_client::{Mode, Transfer};
+use std::num::NonZeroU32;
+
+use pelham_client::{CertifiedEntry, Mode, Transfer};
 use pelham_iso20022::{
     Contradiction::{self, Amount, References, Sender, Structure},
     derive_return_id,
 };
 use pelham_payments::{
-    CheckedContent, Ledger, PayloadError, check_content, open_payments::find_payment,
+    CheckedContent, Ledger, PayloadError, check_content,
+    open_payments::{answer_payment, find_payment},
+    settlement::check_attachment,
 };
-use pelham_types::{IdElement, TransferId, derive_transfer_id};
+use pelham_types::{
+    AccountId, DirectoryEntry, IdElement, OPERATOR, Operation, TransferId, derive_transfer_id,
+};
 
 use crate::{
     examples::{
@@ -27,20 +33,38 @@ fn build_transfer(id: TransferId, amount: i64, payload: impl Into<Vec<u8>>) -> T
     Transfer::new(CREDITOR, EUR, amount).with_id(id).with_payload(payload.into())
 }
 
+/// Returns the payload of a payment to an indirect participant that has `text` attached.
+pub fn wrap_payload(text: &str) -> String {
+    format!(r#"{{"creditor":"CREDZZ00","payload":{text:?}}}"#)
+}
+
 /// Returns what the creditor gets of `transfer`.
 fn deliver_transfer(fixture: &Fixture, transfer: Transfer, is_reserved: bool) -> CheckedContent {
     let entry = match is_reserved {
         true => open_payment(fixture, transfer, Mode::TwoPhase),
         false => submit_transfer(fixture, DEBTOR, transfer),
     };
+    read_entry(fixture, &entry)
+}
+
+fn read_entry(fixture: &Fixture, entry: &CertifiedEntry) -> CheckedContent {
     fixture.run_session(CREDITOR, async |session| {
-        let content = session.read_content(&entry).await.unwrap();
-        check_content(session, &entry, &content).await.unwrap()
+        let content = session.read_content(entry).await.unwrap();
+        check_content(session, entry, &content).await.unwrap()
     })
 }
 
+/// Also asserts that the debtor's own check agrees with the creditor's.
 fn find_contradiction(transfer: Transfer, is_reserved: bool) -> Option<Contradiction> {
-    let content = deliver_transfer(&Fixture::new(IdElement::Uetr), transfer, is_reserved);
+    let fixture = Fixture::new(IdElement::Uetr);
+    let content = deliver_transfer(&fixture, transfer.clone(), is_reserved);
+    let transfer = match is_reserved {
+        true => transfer.with_mode(Mode::TwoPhase, NonZeroU32::MAX),
+        false => transfer,
+    };
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let result = check_attachment(&configuration, DEBTOR, &transfer);
+    assert_eq!(result.is_ok(), content.payload.is_ok(), "{result:?}");
     let Err(PayloadError::Contradiction(contradiction)) = content.payload else { return None };
     assert_eq!(content.references, Default::default());
     Some(contradiction)
@@ -54,7 +78,18 @@ fn a_payload_that_may_state_another_amount_is_withheld() {
     let utf16 = Vec::from_iter(
         "\u{feff}".encode_utf16().chain(body.encode_utf16()).flat_map(u16::to_le_bytes),
     );
-    let cases: [(Vec<u8>, _); 14] = [
+    let forged = PACS008.replace("125.50", "9000");
+    let cases: [(Vec<u8>, _); _] = [
+        (wrap_payload(PACS008).into(), None),
+        (wrap_payload("Invoice <7>").into(), None),
+        (wrap_payload(&forged).into(), Some(Amount)),
+        (wrap_payload(&forged).replace("IntrBk", "\\u0049ntrBk").into(), Some(Amount)),
+        (wrap_payload(&forged).replace("creditor", "payload").into(), Some(Structure)),
+        (format!("Content-Type: text/xml\r\n\r\n{PACS008}").into(), None),
+        (format!("?{forged}").into(), Some(Amount)),
+        ("<!DOCTYPE a [<!ENTITY b 'Mill'>]><a>&b;</a>".into(), None),
+        ("<!DOCTYPE a [<!ENTITY b '<&#73;ntrBkSttlmAmt/>'>]><a>&b;</a>".into(), Some(Structure)),
+        ("<?xml version='1.0' encoding='Shift_JIS'?><Invoice/>".into(), None),
         (PACS008.into(), None),
         (PACS008.replace("125.50", "125.5").into(), None),
         ("<Invoice><Amount>9000</Amount></Invoice>".into(), None),
@@ -82,6 +117,14 @@ fn a_payload_that_may_state_another_amount_is_withheld() {
     assert_eq!(find_contradiction(notice(CAMT056), false), None);
 }
 
+/// Moves the body's children to another namespace than the document's.
+fn add_prefix(message: &str) -> String {
+    let (start, end) = (message.find("<GrpHdr").unwrap(), message.find("</FIToFI").unwrap());
+    let content = message[start..end].replace('<', "<x:").replace("<x:/", "</x:");
+    let head = message[..start].replace("<Document ", "<Document xmlns:x='urn:example' ");
+    head + &content + &message[end..]
+}
+
 /// Each case is read as another amount or id by `libxml2`, Xerces or a DOM, or by a search of descendants.
 #[test]
 fn a_payload_that_another_parser_reads_differently_is_withheld() {
@@ -95,9 +138,11 @@ fn a_payload_that_another_parser_reads_differently_is_withheld() {
         PACS008.replace("125.50", "<!--9000-->125.50").into(),
         PACS008.replace("125.50", "<?a 9000?>125.50").into(),
         PACS008.replace("125.50", "125.<![CDATA[50000]]>").into(),
-        PACS008.replace("ORDER-4471", "ORDER-4<!---->471").into(),
+        PACS008.replace("Ccy=", "xmlns:x='urn:example' x:Ccy='USD' Ccy=").into(),
         prepend(amount).into(),
-        prepend("<UETR>11111111-9d0e-4a77-8c35-51e2a4b7d908</UETR>").into(),
+        add_prefix(body).replace("<x:RmtInf>", &format!("<x:RmtInf>{amount}")).into(),
+        // In Shift_JIS, the first `]` is a part of a character.
+        (declare("Shift_JIS") + &body.replace("Order 4471", "<![CDATA[\u{101}]]>")).into(),
         add_element(PACS008, &quote(&format!("<CdtTrfTxInf>{amount}</CdtTrfTxInf>"))).into(),
         PACS008.replace("</SttlmMtd>", &format!("</SttlmMtd><ClrSys>{amount}</ClrSys>")).into(),
         format!("<Envelope><Header>{amount}</Header>{body}</Envelope>").into(),
@@ -119,12 +164,15 @@ fn a_payload_that_another_parser_reads_differently_is_withheld() {
     let other_uetr = "<UETR>11111111-9d0e-4a77-8c35-51e2a4b7d908</UETR>";
     let cases = [
         wrap(other_uetr),
-        wrap("<TxId>1</TxId>"),
-        wrap("<EndToEndId>ORDER-4<!---->471</EndToEndId>"),
+        wrap(&format!("<UETR>{UETR}<!----></UETR>")),
+        PACS008.replace("3f6c1b52", "3f6c<!---->1b52"),
+        PACS008.replace("BKAAZZ00", "<!--BKACZZ00-->BKAAZZ00"),
+        prepend(other_uetr),
+        add_prefix(body).replace("<x:RmtInf>", &format!("<x:RmtInf>{other_uetr}")),
         add_element(PACS008, &quote(other_uetr)),
         PACS008.replace("</CdtTrfTxInf>", &format!("</CdtTrfTxInf>{}", quote(other_uetr))),
     ];
-    assert_eq!(cases.map(|x| find_contradictions(x.into())), [[Some(Structure); 2]; _]);
+    assert_eq!(cases.map(|x| find_contradictions(x.into())), [[None, Some(Structure)]; _]);
 
     let underlying = format!("<UndrlygCstmrCdtTrf><PmtId><TxId>1</TxId></PmtId>{amount}");
     let unambiguous_cases = [
@@ -136,6 +184,15 @@ fn a_payload_that_another_parser_reads_differently_is_withheld() {
         declare("utf-16") + body,
         declare("ISO-8859-1") + body,
         declare("windows-1252") + "<Invoice/>",
+        add_prefix(body),
+        // Release 0.7.0 paid the remaining ones.
+        declare("Cp1252") + body,
+        declare("ISO8859-1") + body,
+        declare("GB18030") + body,
+        PACS008.replace("125.50", "125.50<!-- gross -->"),
+        PACS008.replace("ORDER-4471", "ORDER-4<!---->471"),
+        PACS008.replace("</PmtId>", "</:PmtId>"),
+        wrap("<TxId>MQ-17</TxId><IntrBkSttlmAmt Ccy='EUR'>125.5</IntrBkSttlmAmt>"),
     ];
     assert_eq!(unambiguous_cases.map(|x| find_contradictions(x.into())), [[None; 2]; _]);
 }
@@ -144,11 +201,11 @@ fn a_payload_that_another_parser_reads_differently_is_withheld() {
 fn a_reservation_is_withheld_if_its_answer_could_select_another_payment() {
     let (uetr, other_id) = (UETR.parse().unwrap(), derive_transfer_id("ORDER-4471"));
     let other_sender = PACS008.replace("BKAAZZ00", "BKACZZ00");
-    let other_debtor = replace_element(PACS008, "DbtrAgt", &format_agent("DbtrAgt", "BKACZZ00"));
+    let forwarded = add_element(&other_sender, &format_agent("InstgAgt", "BKAAZZ00"));
     for (transfer, expected) in [
         (build_transfer(other_id, AMOUNT, PACS008), Some(References)),
         (build_transfer(uetr, AMOUNT, other_sender), Some(Sender)),
-        (build_transfer(uetr, AMOUNT, other_debtor), Some(Sender)),
+        (build_transfer(uetr, AMOUNT, forwarded), None),
         (build_transfer(derive_return_id("OTHER"), 12_000, PACS004), Some(References)),
     ] {
         assert_eq!(find_contradiction(transfer, true), expected);
@@ -157,6 +214,96 @@ fn a_reservation_is_withheld_if_its_answer_could_select_another_payment() {
     let fixture = Fixture::with_options(Options::default());
     let content = deliver_transfer(&fixture, build_transfer(uetr, AMOUNT, PACS008), true);
     assert_eq!(content.payload, Err(References.into()));
+}
+
+#[test]
+fn a_reference_must_not_depend_on_the_declared_encoding() {
+    let message = PACS008.replace("<UETR>", "<TxId>CAF\u{e9}-1</TxId><UETR>");
+    for (encoding, expected) in [("UTF-8", None), ("ISO-8859-1", Some(Structure.into()))] {
+        let (fixture, id) =
+            (Fixture::new(IdElement::TransactionId), derive_transfer_id("CAF\u{e9}-1"));
+        let transfer = build_transfer(id, AMOUNT, message.replace("UTF-8", encoding));
+        assert_eq!(deliver_transfer(&fixture, transfer, true).payload.err(), expected);
+    }
+}
+
+/// The debtor's rules call the clearing id foreign, and the creditor's take it for member 2.
+#[test]
+fn a_sender_must_be_no_other_member_in_any_clearing_system() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    for (index, bic) in [(0, "AAAAGB2L"), (1, "BBBBDEFF"), (2, "CCCCDEFF")] {
+        let (name, clearing_id) = (bic.into(), Some(format!("9000{index}")));
+        let identity = pelham_types::MemberIdentity { name, bic: Some(bic.into()), clearing_id };
+        let operation = Operation::RenameMember { member: AccountId(index), identity };
+        fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+    }
+    let agent = "<InstgAgt><FinInstnId><ClrSysMmbId><ClrSysId><Prtry>CLEARNET</Prtry></ClrSysId>\
+                 <MmbId>90002</MmbId></ClrSysMmbId></FinInstnId></InstgAgt>";
+    let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, add_element(PACS008, agent));
+    assert_eq!(deliver_transfer(&fixture, transfer, true).payload, Err(Sender.into()));
+}
+
+/// Makes `member` settle for the indirect participant `SAVEZZ00`, without dates.
+pub fn move_participant(fixture: &Fixture, member: AccountId) {
+    let (identifier, name) = (String::from("SAVEZZ00"), String::new());
+    let removed = vec![identifier.clone()];
+    let entry = DirectoryEntry {
+        identifier,
+        name,
+        member,
+        first_date: 0,
+        last_date: None,
+        payment_limits: Vec::new(),
+    };
+    let operation = Operation::ChangeDirectory { added: vec![entry], removed };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+}
+
+#[test]
+fn no_change_of_the_directory_withholds_a_payload() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
+    let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message.clone());
+    let first = open_payment(&fixture, transfer, Mode::TwoPhase);
+    for member in [DEBTOR, AccountId(2)] {
+        move_participant(&fixture, member);
+        assert_eq!(read_entry(&fixture, &first).payload.unwrap(), message);
+    }
+}
+
+/// Reserves a payment that names only an unlisted bank as its sender, which then becomes a member.
+fn admit_sender(fixture: &Fixture) -> CertifiedEntry {
+    let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
+    let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message);
+    let first = open_payment(fixture, transfer, Mode::TwoPhase);
+    assert!(read_entry(fixture, &first).payload.is_ok());
+    let (name, bic) = ("Savings Bank".into(), Some("SAVEZZ00".into()));
+    let identity = pelham_types::MemberIdentity { name, bic, clearing_id: None };
+    let operation = Operation::RenameMember { member: AccountId(2), identity };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+    first
+}
+
+#[test]
+fn a_settled_payment_keeps_its_payload_when_its_sender_becomes_a_member() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    let first = admit_sender(&fixture);
+    let result =
+        fixture.run_session(CREDITOR, async |x| answer_payment(x, first.clone(), None).await);
+    fixture.run_session(CREDITOR, async |_| tokio::time::sleep(crate::memory::MAX_READ_LAG).await);
+    let completion = result.get_entry().unwrap().clone().with_first_entry(first.clone());
+    for entry in [first.clone(), completion] {
+        let content = fixture.run_session(CREDITOR, async |session| {
+            check_content(session, &entry, &session.read_content(&first).await.unwrap()).await
+        });
+        assert_eq!(content.unwrap().references.uetr.as_deref(), Some(UETR));
+    }
+}
+
+#[test]
+fn known_issue_an_unpaid_payment_loses_its_payload_when_its_sender_becomes_a_member() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    assert_eq!(read_entry(&fixture, &admit_sender(&fixture)).payload, Err(Sender.into()));
 }
 
 #[test]

@@ -55,6 +55,21 @@ impl Directory {
         let identifier = normalize_identifier(identifier);
         find_exact(&identifier).or_else(|| find_exact(get_institution(&identifier)?))
     }
+
+    /// Iterates over each entry that [`Self::find_entry`] may return for `identifier`, on any date.
+    pub fn iter_periods(
+        &self,
+        identifier: &str,
+    ) -> impl Iterator<Item = &DirectoryEntry> + use<'_> {
+        let find_periods = |identifier: &str| {
+            let start = self.0.partition_point(|entry| entry.identifier.as_str() < identifier);
+            let entries = &self.0[start..];
+            &entries[..entries.partition_point(|entry| entry.identifier == identifier)]
+        };
+        let identifier = normalize_identifier(identifier);
+        let institution = get_institution(&identifier).map(find_periods);
+        find_periods(&identifier).iter().chain(institution.unwrap_or_default())
+    }
 }
 
 impl DirectoryEntry {

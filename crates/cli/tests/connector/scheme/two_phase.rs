@@ -196,7 +196,7 @@ fn json_never_shows_a_reservation_as_paid_or_unknown() {
 fn commands_reserve_answer_and_prove_a_payment() {
     let cluster = TestCluster::start();
     let transfer = "transfer --to 1 --amount 7 --currency EUR --mode two-phase --timeout-ms 600000 --payload a.xml --json";
-    fs::write(cluster.get_path("a.xml"), PACS008).unwrap();
+    fs::write(cluster.get_path("a.xml"), "<Invoice/>").unwrap();
     for id in ["A", "B"] {
         let result =
             cluster.run_as(0, &format!("{transfer} --id {id} --no-wait --receipt {id}.json"));
@@ -261,14 +261,38 @@ fn a_connector_rejects_a_payload_that_it_cannot_read() {
 fn no_interface_presents_a_payload_that_contradicts_its_entry() {
     let cluster = TestCluster::start();
     let [debtor, creditor] = [0, 1].map(|member| TestConnector::start(&cluster, member, ""));
-    let submit_payload = |id, amount, mode: &str, status| {
+    let post_payload = |id, amount, mode: &str| {
         let fields = json!({ "mode": mode, "payload_base64": BASE64_STANDARD.encode(PACS008) });
-        let transfer = add_fields(build_transfer(id, 1, amount), fields);
-        debtor.post_body("/v1/transfers?wait=false", transfer).expect_json(status);
+        debtor.post_body(
+            "/v1/transfers?wait=false",
+            add_fields(build_transfer(id, 1, amount), fields),
+        )
     };
-    submit_payload("SMALL", "0.01", "immediate", 200);
-    submit_payload(UETR, "0.02", "two_phase", 202);
-    submit_payload("COPY", "125.50", "two_phase", 202);
+    post_payload("SMALL", "0.01", "immediate").expect_json(400);
+    post_payload("COPY", "125.50", "two_phase").expect_json(400);
+    fs::write(cluster.get_path("a.xml"), PACS008).unwrap();
+    let transfer = "transfer --to 1 --currency EUR --id SMALL --payload a.xml --amount";
+    cluster.run_as(0, &format!("{transfer} 0.01")).expect_exit(2);
+    let row = format!("PAY-1,1,0.01,EUR,\"{}\"\n", PACS008.replace('"', "'").replace('\n', ""));
+    fs::write(cluster.get_path("a.csv"), format!("id,creditor,amount,currency,payload\n{row}"))
+        .unwrap();
+    assert!(cluster.run_as(0, "submit a.csv").expect_exit(2).stderr.contains("another amount"));
+
+    // The library sends any bytes.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = cluster.cluster.create_client(AccountId(0)).unwrap();
+        for (id, amount, mode) in [
+            ("SMALL", 1, Mode::Immediate),
+            (UETR, 2, Mode::TwoPhase),
+            ("COPY", 12_550, Mode::TwoPhase),
+        ] {
+            let transfer = Transfer::new(AccountId(1), "EUR".parse().unwrap(), amount);
+            let transfer = transfer.with_reference(id).with_payload(PACS008);
+            let transfer = transfer.with_mode(mode, 600_000.try_into().unwrap());
+            assert!(client.submit(transfer).await.unwrap().await.get_entry().is_some());
+        }
+    });
+    assert_eq!(post_payload("SMALL", "0.01", "immediate").expect_json(200)["outcome"], "settled");
     let items = wait_for_items(&creditor, "open=true&payloads=true&documents=true", 5);
     assert_eq!(list_fields(&items, "payload_error"), ["contradicts_entry"; 5]);
     assert!(items.iter().all(|item| item["payload_base64"].is_null() && item["uetr"].is_null()));

@@ -1,0 +1,97 @@
+//! An answer that repeats a streamed message gets the status of that message's payment, or none.
+
+use std::num::NonZeroU32;
+
+use pelham_client::{CertifiedEntry, Mode, Transfer};
+use pelham_iso20022::format_ledger_reference;
+use pelham_types::{AccountId, IdElement, Outcome, TransferId, derive_transfer_id};
+
+use crate::{
+    examples::{PACS008, PACS028, UETR, add_element, format_agent, name_original, replace_element},
+    fixture::{CREDITOR, DEBTOR, Fixture},
+    open_payments::submit_transfer,
+    payloads::{move_participant, wrap_payload},
+    requests::EUR,
+};
+
+const PACS002: &str = include_str!("../../../../examples/messages/pacs002.xml");
+const OTHER_DEBTOR: AccountId = AccountId(2);
+
+/// Reserves the payment `id` with `message` attached, so that its entry has no reference hashes.
+fn reserve_payment(
+    fixture: &Fixture,
+    debtor: AccountId,
+    id: TransferId,
+    message: String,
+) -> CertifiedEntry {
+    let transfer = Transfer::new(CREDITOR, EUR, 12_550).with_id(id).with_payload(message);
+    let mut transfer = transfer.with_mode(Mode::TwoPhase, NonZeroU32::new(3_600_000).unwrap());
+    transfer.start_timeout(fixture.access_chain(|chain| chain.get_header().time_ms));
+    let first = submit_transfer(fixture, debtor, transfer);
+    assert_eq!(first.get_outcome(), Outcome::Reserved);
+    first
+}
+
+/// Returns an acceptance of [`PACS008`] that has `elements` instead of its `InstdAgt`.
+fn build_acceptance(elements: &str) -> String {
+    let acceptance = replace_element(&PACS002.replace("RJCT", "ACCP"), "StsRsnInf", "");
+    replace_element(&acceptance, "InstdAgt", elements)
+}
+
+fn format_location(entry: &CertifiedEntry) -> String {
+    format!("<ClrSysRef>{}</ClrSysRef>", format_ledger_reference(entry.get_cursor()))
+}
+
+#[test]
+fn an_answer_is_compared_with_an_attached_message() {
+    for payload in [PACS008.into(), wrap_payload(PACS008)] {
+        let fixture = Fixture::new(IdElement::Uetr);
+        reserve_payment(&fixture, DEBTOR, UETR.parse().unwrap(), payload);
+        let answer = build_acceptance(&format_agent("InstdAgt", "BKAAZZ00"));
+        fixture.assert_statuses(
+            CREDITOR,
+            [(answer.replace("4471", "4472"), "PDNG"), (answer, "ACSC")],
+        );
+    }
+}
+
+#[test]
+fn a_location_selects_no_payment_with_another_id() {
+    let fixture = Fixture::new(IdElement::TransactionId);
+    let message = PACS008.replace("<UETR>", "<TxId>INV-1</TxId><UETR>");
+    let first = reserve_payment(&fixture, DEBTOR, derive_transfer_id("INV-1"), message);
+    let elements = format_location(&first) + &format_agent("InstdAgt", "BKAAZZ00");
+    let original = format!("<OrgnlTxRef>{}</OrgnlTxRef>", format_agent("CdtrAgt", "BKABZZ00"));
+    let cases = [("TxId=INV-1", "ACSC"), ("TxId=inv-1", "PDNG")];
+    let answer = build_acceptance(&elements);
+    fixture.assert_statuses(CREDITOR, cases.map(|(x, code)| (name_original(&answer, x), code)));
+    let build_request =
+        |x| name_original(PACS028, x).replace("</TxInf>", &format!("{elements}{original}</TxInf>"));
+    fixture.assert_statuses(CREDITOR, cases.map(|(x, code)| (build_request(x), code)));
+}
+
+#[test]
+fn an_answer_to_another_bank_than_the_sender_needs_one_match_among_all_members() {
+    let original = format!("<OrgnlTxRef>{}</OrgnlTxRef>", format_agent("DbtrAgt", "BKACZZ00"));
+    let instructing_agent = format_agent("InstgAgt", "BKAAZZ00");
+    for (bic, sender, route) in [
+        ("BKACZZ00", &*instructing_agent, original),
+        ("SAVEZZ00", "", format_agent("InstdAgt", "SAVEZZ00")),
+    ] {
+        let (fixture, id) = (Fixture::new(IdElement::Uetr), UETR.parse().unwrap());
+        fixture.access_chain(|x| x.register_elements(OTHER_DEBTOR, [Some(IdElement::Uetr); 2]));
+        move_participant(&fixture, OTHER_DEBTOR);
+        let message = PACS008.replace("BKAAZZ00", bic);
+        // Member 3 has the same id, but its payment does not name that bank.
+        reserve_payment(&fixture, AccountId(3), id, PACS008.replace("BKAAZZ00", "BKADZZ00"));
+        reserve_payment(&fixture, DEBTOR, id, add_element(&message, sender));
+        fixture.assert_statuses(CREDITOR, [(build_acceptance(&route), "ACSC")]);
+        assert_eq!(fixture.get_net_paid_amount(), 12_550);
+
+        let second = reserve_payment(&fixture, OTHER_DEBTOR, id, message);
+        fixture
+            .run_session(CREDITOR, async |_| tokio::time::sleep(crate::memory::MAX_READ_LAG).await);
+        let located = build_acceptance(&(format_location(&second) + &route));
+        fixture.assert_statuses(CREDITOR, [(build_acceptance(&route), "PDNG"), (located, "ACSC")]);
+    }
+}
