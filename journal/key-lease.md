@@ -22,7 +22,7 @@ The ledger skips transfers for the old key from the certificate on, as before.
 On one 32-core machine with 120 validators, `mixed` and `traffic`, at 2,000 transfers/s, four alternating runs had a p99 of 2.6, 2.7, 2.7 and 5.9 s before the lease, and 8.2, 10.6, 11.5 and 13.3 s with it. The mean time before a bundle's batch rose from 0.5 to between 2.4 and 5.7 s.
 The ledger refuses the old key from the certificate on either way, so only the command's report is later. `wait_until_connected` also makes the first poll.
 
-**Assumptions.** Validators that are not cut off have a certificate within 1 s. The client's monotonic clock runs, which it does not while its machine is suspended.
+**Assumptions.** Validators that are not cut off have a certificate within 1 s. The client's monotonic clock or its wall clock runs ([a suspended machine](bug-suspension-extends-key-lease.md)).
 
 **Cost.** A client that reaches fewer than f + 2k + 1 validators sends no payloads, where it had one minute. Its other transfers no longer stop, but queue behind those.
 

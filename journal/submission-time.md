@@ -1,6 +1,6 @@
 # Which clock gives a bundle's submission time
 
-Extends `expiry.md`.
+Extends `expiry.md`. [A later fix](bug-settled-after-deadline.md) reads the quorum for more bundles, and removes the limit below.
 
 **Problem.** Ledger time trails the clocks, and stands still in a halt, so a payment whose deadline had passed could settle. A bundle now signs its submission time, and expires if that is past its deadline.
 But an expired payment uses up its id, so a time that is too late does lasting harm.

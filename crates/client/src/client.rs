@@ -20,7 +20,7 @@ use crate::{
     completion::CompletionTracker,
     endpoint::Endpoint,
     read::Reader,
-    submission::{Responder, Submitter, agrees_with_local_clock},
+    submission::{Responder, Submitter},
 };
 
 /// A client's limits and timeouts.
@@ -220,11 +220,27 @@ impl Client {
         self.submitter.get_time_ms()
     }
 
-    /// Returns the later of the ledger time and the validators' clocks. One validator suffices if it
-    /// agrees with the local clock.
+    /// Returns a Unix time that a correct validator's clock has passed. It trails that clock unless
+    /// [`Self::find_network_time_ms`] has a result.
+    pub fn get_earliest_time_ms(&self) -> u64 {
+        self.submitter.get_earliest_time_ms()
+    }
+
+    /// Returns the network's time, from which timeouts count: the later of the ledger time and the clocks
+    /// of f + k + 1 validators. One reading of those serves all callers for up to 30 s.
     pub async fn read_network_time_ms(&self) -> Result<u64, ReadError> {
-        let ledger_time_ms = self.get_header(None, ReadOptions::default()).await?.header.time_ms;
-        Ok(ledger_time_ms.max(self.reader.read_validator_time(agrees_with_local_clock).await?))
+        // A client that submits nothing gets no headers from its gateways.
+        let ledger_time_ms = match self.submitter.find_header_time_ms() {
+            Some(time_ms) => time_ms,
+            None => self.get_header(None, ReadOptions::default()).await?.header.time_ms,
+        };
+        let read = Box::pin(self.submitter.read_quorum_time_ms());
+        Ok(ledger_time_ms.max(self.endpoint.run_until_refused(read).await?))
+    }
+
+    /// Like [`Self::read_network_time_ms`], but returns `None` instead of waiting for a reading.
+    pub fn find_network_time_ms(&self) -> Option<u64> {
+        self.submitter.find_network_time_ms()
     }
 
     /// Connects to gateways ahead of the first transfer, and waits until one of them is ready.

@@ -57,6 +57,7 @@ mod read;
 mod recent_map;
 #[doc(hidden)]
 pub mod routing;
+mod stopwatch;
 mod submission;
 mod transfer;
 

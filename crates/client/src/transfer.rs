@@ -42,7 +42,7 @@ pub struct Transfer {
     /// What the transfer does. The constructors and [`Transfer::with_mode`] set it.
     pub kind: Kind,
     /// Lowers the deadline in `kind` to this long after the submission, by the clocks of
-    /// [`Client::get_time_ms`](crate::Client::get_time_ms).
+    /// [`Client::read_network_time_ms`](crate::Client::read_network_time_ms).
     pub timeout_ms: Option<NonZeroU32>,
     /// Further ids that a payment uses up if it settles. If one is in use, the client closes `id` as
     /// a duplicate. Together with `slot`, at most [`pelham_types::MAX_GROUP_KEYS`].

@@ -197,6 +197,7 @@ impl Ledger {
         LedgerTime {
             time_ms: self.core.last_header.map_or(0, |header| header.time_ms),
             reset_height: self.get_rule_state().map_or(0, |state| state.clock.get_reset_height()),
+            is_reset_pending: self.get_rule_state().is_some_and(|x| x.clock.is_reset_pending()),
             next_deadline_ms: self.open_payments.get_next_event_ms(),
         }
     }
@@ -296,7 +297,18 @@ impl Ledger {
         let time_ms = match &mut rule_state {
             Some(state) => {
                 let bounds = self.core.configuration.committee.epoch.validator_set.get_bounds();
-                state.clock.advance_time(block.round, parent_time_ms, bounds, batches.clone())
+                let min_round = match has_version_5 {
+                    true => {
+                        state.version_5.reading_periods.advance_period(block.round, parent_time_ms)
+                    }
+                    false => 0,
+                };
+                state.clock.advance_time(
+                    (block.round, min_round),
+                    parent_time_ms,
+                    bounds,
+                    batches.clone(),
+                )
             }
             None => parent_time_ms.max(block.timestamp_ms),
         };

@@ -42,7 +42,7 @@ impl Settler {
             return;
         };
         let has_ended = matches!(entry.get_entry().instruction.kind,
-            Kind::Reservation { deadline_ms } if deadline_ms < client.get_time_ms());
+            Kind::Reservation { deadline_ms } if deadline_ms < client.get_earliest_time_ms());
         if !has_ended {
             client.try_submit(Transfer::new_answer(entry, Some(select_reason(error)))).ok();
         }

@@ -19,8 +19,6 @@ use crate::mirror::{get_mirror_path, open_memory_file};
 const RECORD_VERSION: u8 = 1;
 /// The version, the time since the boot and the Unix time.
 const RECORD_BYTES: usize = 1 + 8 + 8;
-/// A wall clock that is up to this far behind the record has not stepped back.
-const MAX_RECORD_ERROR_MS: u64 = 1000;
 
 /// Returns the path of the clock record of validator `index`, for the current user.
 pub fn get_clock_record_path(network_id: Digest, index: ValidatorIndex) -> PathBuf {
@@ -59,18 +57,15 @@ impl Clock {
         self.started_at + Duration::from_micros(now.monotonic_us)
     }
 
-    /// Returns the current Unix time according to the record, if the wall clock is not behind it
-    /// and may have stepped within [`STEP_HOLD_TIMEOUT_US`]. A restart follows a step back, so that it
-    /// corrects a clock that was ahead.
+    /// Returns the current Unix time according to the record, if the wall clock may have stepped
+    /// within [`STEP_HOLD_TIMEOUT_US`].
     pub fn read_inherited_time(&self) -> Option<u64> {
         let mut bytes = [0; RECORD_BYTES];
         self.record_file.as_ref()?.read_exact_at(&mut bytes, 0).ok()?;
         let (uptime_ms, unix_ms): (u64, u64) =
             wire::decode_versioned(RECORD_VERSION, &bytes).ok()?;
         let age_ms = read_uptime_ms().checked_sub(uptime_ms)?;
-        let inherited_ms = unix_ms.saturating_add(age_ms);
-        let is_behind = self.read_time().unix_ms + MAX_RECORD_ERROR_MS < inherited_ms;
-        (age_ms < STEP_HOLD_TIMEOUT_US / 1000 && !is_behind).then_some(inherited_ms)
+        (age_ms < STEP_HOLD_TIMEOUT_US / 1000).then_some(unix_ms.saturating_add(age_ms))
     }
 
     /// Writes `accepted`, a result of [`Self::read_time`], to the record.
@@ -91,7 +86,7 @@ mod tests {
     const DAY_MS: i64 = 86_400_000;
 
     #[test]
-    fn start_inherits_a_recent_time_only_if_the_wall_clock_is_ahead_of_it() {
+    fn start_inherits_a_recent_time_whatever_the_wall_clock_shows() {
         let path = get_clock_record_path(Digest(rand::random()), ValidatorIndex(0));
         let inherit_with = |offset_ms| Clock::new(offset_ms, &path).read_inherited_time();
         let mut first = Clock::new(0, &path);
@@ -105,7 +100,7 @@ mod tests {
         let with_old_record = inherit_with(DAY_MS);
         std::fs::remove_file(&path).unwrap();
 
-        assert!(ahead.unwrap().abs_diff(accepted.unix_ms) < 60_000);
-        assert_eq!([without_record, behind, with_old_record], [None; 3]);
+        assert!([ahead, behind].iter().all(|x| x.unwrap().abs_diff(accepted.unix_ms) < 60_000));
+        assert_eq!([without_record, with_old_record], [None; 2]);
     }
 }

@@ -20,6 +20,8 @@ pub struct LedgerTime {
     pub time_ms: u64,
     /// The height of the last [`ResetLedgerTime`](crate::Operation::ResetLedgerTime), or 0.
     pub reset_height: Height,
+    /// Whether that reset may still lower `time_ms`.
+    pub is_reset_pending: bool,
     /// A lower bound on the deadlines of the open payments, if there are any, and on the time at
     /// which the ledger has other work for them. It is a hint, which may differ after a restore.
     pub next_deadline_ms: Option<u64>,

@@ -2,6 +2,9 @@
 //!
 //! The ledger's rule tolerates f + k wrong clocks. This module covers a step of all clocks: the time
 //! advances with the monotonic clock, and a large step of the wall clock is held back.
+//!
+//! A start has no earlier monotonic time, so ledger time takes its place. It replaces a clock that is far
+//! behind it, and one that is far ahead of it if the ledger was running at the start.
 
 use pelham_types::{ClockReading, Height, LedgerTime};
 
@@ -23,6 +26,12 @@ pub(crate) struct GuardedClock {
     held_step: Option<(i64, u64)>,
     /// The latest [`LedgerTime::reset_height`]. `None` before the first call of `read_time`.
     reset_height: Option<Height>,
+    /// The ledger time from which the reading advances while the clock is not trusted, and when it was seen.
+    ledger_anchor: Option<Now>,
+    /// The monotonic time since which the clock awaits its confirmation by ledger time.
+    unconfirmed_since_us: Option<u64>,
+    /// The wall clock's lead over the reading, while that follows `ledger_anchor`.
+    anchor_offset_ms: Option<i64>,
     offset_ms: i64,
     is_expiry_due: bool,
 }
@@ -34,14 +43,20 @@ impl GuardedClock {
         self.accepted.get_or_insert(time);
     }
 
-    /// Returns the latest time at which no step was held back.
+    /// States that the network has completed rounds since the start without this validator. Its time
+    /// is then current, so a clock that is far ahead of it is held back like a step.
+    pub fn require_confirmation(&mut self, now_us: u64) {
+        self.unconfirmed_since_us = Some(now_us);
+    }
+
+    /// Returns the time from which a later process may continue.
     pub fn get_accepted_time(&self) -> Option<Now> {
-        self.accepted
+        self.anchor_offset_ms.and(self.ledger_anchor).or(self.accepted)
     }
 
     /// Returns the wall clock's lead over the guarded time, or 0 if no step is held back.
     pub fn get_held_step_ms(&self) -> i64 {
-        self.held_step.map_or(0, |(step_ms, _)| step_ms)
+        self.anchor_offset_ms.or(self.held_step.map(|(step_ms, _)| step_ms)).unwrap_or(0)
     }
 
     /// Returns the wall clock's lead over ledger time at the last reading, or 0 without a ledger time.
@@ -56,23 +71,81 @@ impl GuardedClock {
 
     /// Returns the guarded time at `now`. `ledger` is the time of the last executed block.
     pub fn read_time(&mut self, now: Now, ledger: LedgerTime) -> ClockReading {
-        let LedgerTime { time_ms: ledger_ms, reset_height, next_deadline_ms } = ledger;
-        self.is_expiry_due = next_deadline_ms.is_some_and(|deadline_ms| deadline_ms < now.unix_ms);
+        let LedgerTime { time_ms: ledger_ms, reset_height, is_reset_pending, next_deadline_ms } =
+            ledger;
         self.offset_ms =
             if ledger_ms > 0 { now.unix_ms.wrapping_sub(ledger_ms).cast_signed() } else { 0 };
-        let accepted = self.accepted.unwrap_or(now);
-        let elapsed_ms = now.monotonic_us.saturating_sub(accepted.monotonic_us) / 1000;
-        let guarded_ms = accepted.unix_ms.saturating_add(elapsed_ms);
+        let last_reset_height = self.reset_height.replace(reset_height);
+        let is_reset = last_reset_height.is_some_and(|height| height != reset_height);
+        // A restart corrects a clock that was ahead, unless ledger time contradicts the wall clock.
+        let is_corrected = last_reset_height.is_none()
+            && self
+                .accepted
+                .is_some_and(|inherited| now.unix_ms < extrapolate_time_ms(inherited, now))
+            && (is_reset_pending || ledger_ms <= now.unix_ms.saturating_add(MAX_LEDGER_LAG_MS));
+        if is_reset || is_corrected {
+            self.accepted = None;
+        }
+        if is_reset || is_reset_pending {
+            (self.ledger_anchor, self.unconfirmed_since_us) = (None, None);
+        }
+        let guarded_ms = self.guard_step(now, ledger_ms);
+        let anchored_ms = match is_reset_pending || ledger_ms == 0 {
+            true => None,
+            false => self.find_anchored_time_ms(now, guarded_ms, ledger_ms),
+        };
+        self.anchor_offset_ms =
+            anchored_ms.map(|time_ms| now.unix_ms.wrapping_sub(time_ms).cast_signed());
+        let unix_ms =
+            anchored_ms.unwrap_or_else(|| extrapolate_time_ms(self.accepted.unwrap_or(now), now));
+        self.is_expiry_due = next_deadline_ms
+            .is_some_and(|deadline_ms| deadline_ms < now.unix_ms.max(anchored_ms.unwrap_or(0)));
+        ClockReading { unix_ms, reset_height }
+    }
+
+    /// Returns the wall clock's time without a step that is held back.
+    fn guard_step(&mut self, now: Now, ledger_ms: u64) -> u64 {
+        let guarded_ms = extrapolate_time_ms(self.accepted.unwrap_or(now), now);
         let is_small = now.unix_ms.abs_diff(guarded_ms) <= MAX_IMMEDIATE_STEP_MS;
         // Ledger time is a lower bound of a correct clock, so it proves that the guarded time is slow.
         let is_confirmed = guarded_ms < ledger_ms
             && (guarded_ms..=ledger_ms.saturating_add(MAX_LEDGER_LAG_MS)).contains(&now.unix_ms);
-        let is_reset = self.reset_height.replace(reset_height).is_some_and(|x| x != reset_height);
-        if is_small || is_confirmed || is_reset || self.has_step_timed_out(now, guarded_ms) {
+        if is_small || is_confirmed || self.has_step_timed_out(now, guarded_ms) {
             (self.accepted, self.held_step) = (Some(now), None);
-            return ClockReading { unix_ms: now.unix_ms, reset_height };
+            return now.unix_ms;
         }
-        ClockReading { unix_ms: guarded_ms, reset_height }
+        guarded_ms
+    }
+
+    /// Returns ledger time plus the monotonic time since, if `guarded_ms` is far behind that, or far
+    /// ahead and unconfirmed.
+    fn find_anchored_time_ms(&mut self, now: Now, guarded_ms: u64, ledger_ms: u64) -> Option<u64> {
+        let max_confirmed_ms = ledger_ms.saturating_add(MAX_LEDGER_LAG_MS);
+        if let Some(since_us) = self.unconfirmed_since_us {
+            if guarded_ms > max_confirmed_ms && now.unix_ms <= max_confirmed_ms {
+                (self.accepted, self.held_step, self.unconfirmed_since_us) =
+                    (Some(now), None, None);
+                return self.find_anchored_time_ms(now, now.unix_ms, ledger_ms);
+            }
+            if guarded_ms <= max_confirmed_ms || now.monotonic_us >= since_us + STEP_HOLD_TIMEOUT_US
+            {
+                self.unconfirmed_since_us = None;
+            }
+        }
+        // Each ledger time trails the clocks, so one that is behind the anchor would slow the reading.
+        let anchor =
+            self.ledger_anchor.take().filter(|x| extrapolate_time_ms(*x, now) >= ledger_ms);
+        let anchor = anchor.unwrap_or(Now { unix_ms: ledger_ms, ..now });
+        let anchored_ms = extrapolate_time_ms(anchor, now);
+        let is_slow = guarded_ms.saturating_add(MAX_LEDGER_LAG_MS) < anchored_ms;
+        if is_slow && self.anchor_offset_ms.is_none() {
+            tracing::warn!(
+                offset_ms = self.offset_ms,
+                "the wall clock is behind ledger time; this validator's batches advance from ledger time"
+            );
+        }
+        self.ledger_anchor = (is_slow || self.unconfirmed_since_us.is_some()).then_some(anchor);
+        self.ledger_anchor.map(|_| anchored_ms)
     }
 
     /// Records the step from `guarded_ms` to `now`. A step of another size restarts the timeout.
@@ -90,6 +163,11 @@ impl GuardedClock {
     }
 }
 
+/// Returns the Unix time of `start` plus the monotonic time until `now`.
+fn extrapolate_time_ms(start: Now, now: Now) -> u64 {
+    start.unix_ms.saturating_add(now.monotonic_us.saturating_sub(start.monotonic_us) / 1000)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -97,8 +175,12 @@ mod tests {
     const START_MS: u64 = 1_800_000_000_000;
     const YEAR_MS: i64 = 365 * 86_400_000;
     const TIMEOUT_MS: u64 = STEP_HOLD_TIMEOUT_US / 1000;
-    const LEDGER: LedgerTime =
-        LedgerTime { time_ms: START_MS - 2000, reset_height: 7, next_deadline_ms: None };
+    const LEDGER: LedgerTime = LedgerTime {
+        time_ms: START_MS - 2000,
+        reset_height: 7,
+        is_reset_pending: false,
+        next_deadline_ms: None,
+    };
 
     /// Reads `clock` at `elapsed_ms` with a wall clock that is wrong by `offset_ms`. Returns the
     /// error of the result.
@@ -144,7 +226,8 @@ mod tests {
 
     #[test]
     fn large_step_is_followed_after_it_has_lasted_for_the_timeout() {
-        for step_ms in [YEAR_MS, -YEAR_MS] {
+        // The second step ends ahead of the halted ledger's time.
+        for step_ms in [YEAR_MS, -60_000] {
             let mut clock = start_clock(0);
             // The correction at 2 ms restarts the timeout.
             for (elapsed_ms, offset_ms) in [(1, step_ms), (2, 0), (3, step_ms)] {
@@ -157,8 +240,10 @@ mod tests {
 
     #[test]
     fn slow_clock_follows_a_step_only_to_ledger_time() {
-        for (offset_ms, expected_ms) in [(0, 0), (YEAR_MS, -60_000), (-YEAR_MS, -60_000)] {
-            assert_eq!(read_error_ms(&mut start_clock(-60_000), 1, offset_ms, LEDGER), expected_ms);
+        for (offset_ms, expected_ms) in [(0, 0), (YEAR_MS, -2000), (-YEAR_MS, -2000)] {
+            let mut clock = GuardedClock::default();
+            assert_eq!(read_error_ms(&mut clock, 0, -60_000, LEDGER), -2000);
+            assert_eq!(read_error_ms(&mut clock, 1, offset_ms, LEDGER), expected_ms);
         }
     }
 
@@ -172,7 +257,15 @@ mod tests {
         let mut clock = start_clock(YEAR_MS);
         let ahead = LedgerTime { time_ms: START_MS + YEAR_MS as u64, ..LEDGER };
         assert_eq!(read_error_ms(&mut clock, 1, 0, ahead), YEAR_MS);
-        assert_eq!(read_error_ms(&mut clock, 2, 0, LedgerTime { reset_height: 9, ..ahead }), 0);
+        assert_eq!(
+            read_error_ms(
+                &mut clock,
+                2,
+                0,
+                LedgerTime { reset_height: 9, is_reset_pending: true, ..ahead }
+            ),
+            0
+        );
     }
 
     #[test]
@@ -182,5 +275,54 @@ mod tests {
         clock.inherit_time(inherited);
         assert_eq!(read_error_ms(&mut clock, 1000, YEAR_MS, LEDGER), 0);
         assert_eq!(clock.get_accepted_time(), Some(inherited));
+    }
+
+    /// Returns a running ledger's time at `elapsed_ms`.
+    fn build_running_ledger(elapsed_ms: u64) -> LedgerTime {
+        LedgerTime { time_ms: LEDGER.time_ms + elapsed_ms, ..LEDGER }
+    }
+
+    #[test]
+    fn clock_behind_ledger_time_advances_from_it_until_a_reset() {
+        let mut clock = GuardedClock::default();
+        for elapsed_ms in [0, 1000, 2 * TIMEOUT_MS] {
+            let ledger = build_running_ledger(elapsed_ms / 2);
+            assert_eq!(read_error_ms(&mut clock, elapsed_ms, -YEAR_MS, ledger), -2000);
+            assert_eq!(clock.get_held_step_ms(), 2000 - YEAR_MS);
+        }
+        let reset = LedgerTime { reset_height: 9, is_reset_pending: true, ..LEDGER };
+        assert_eq!(read_error_ms(&mut clock, 3 * TIMEOUT_MS, -YEAR_MS, reset), -YEAR_MS);
+    }
+
+    #[test]
+    fn start_follows_a_step_back_unless_ledger_time_contradicts_it() {
+        for (inherited_offset_ms, offset_ms) in [(YEAR_MS, 0), (0, -YEAR_MS)] {
+            let mut clock = GuardedClock::default();
+            let unix_ms = START_MS.saturating_add_signed(inherited_offset_ms);
+            clock.inherit_time(Now { monotonic_us: 0, unix_ms });
+            assert_eq!(read_error_ms(&mut clock, 0, offset_ms, LEDGER), 0);
+        }
+    }
+
+    #[test]
+    fn start_ahead_of_a_running_ledger_is_held_back_until_a_correction_or_the_timeout() {
+        for (elapsed_ms, offset_ms) in [(2000, 0), (TIMEOUT_MS, YEAR_MS)] {
+            let mut clock = start_clock(YEAR_MS);
+            clock.require_confirmation(0);
+            assert_eq!(read_error_ms(&mut clock, 1000, YEAR_MS, build_running_ledger(1000)), -2000);
+            assert_eq!(clock.get_accepted_time().unwrap().unix_ms, START_MS - 1000);
+            let ledger = build_running_ledger(elapsed_ms);
+            assert_eq!(read_error_ms(&mut clock, elapsed_ms, offset_ms, ledger), offset_ms);
+        }
+    }
+
+    #[test]
+    fn correct_clock_is_confirmed_once_execution_has_caught_up() {
+        let mut clock = start_clock(0);
+        clock.require_confirmation(0);
+        let old = LedgerTime { time_ms: START_MS - 60_000, ..LEDGER };
+        assert_eq!(read_error_ms(&mut clock, 0, 0, old), -60_000);
+        assert_eq!(read_error_ms(&mut clock, 1, 0, LEDGER), 0);
+        assert_eq!(clock.get_held_step_ms(), 0);
     }
 }

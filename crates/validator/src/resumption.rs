@@ -13,6 +13,9 @@ const MIN_HALT_US: u64 = 3_000_000;
 const DEFERRED_ROUNDS: u64 = 4;
 /// The least number of rounds between two deferrals, so that bundles settle even if all rounds are slow.
 const DEFERRAL_INTERVAL_ROUNDS: u64 = 3 * DEFERRED_ROUNDS;
+/// The most deferrals in a row that start within that interval. Each needs a round that lasts twice as
+/// long as the one before it, which rounds that are all slow do not have.
+const MAX_EARLY_DEFERRALS: u8 = 2;
 
 /// Counts the rounds that this validator has opened since its start or a halt. Skipped ones do not count.
 #[derive(Default)]
@@ -22,6 +25,10 @@ pub(crate) struct Resumption {
     opened_at_us: u64,
     /// The number of opened rounds, `round` included.
     opened_count: u64,
+    /// The time between the openings of `round` and of the round before it.
+    previous_duration_us: u64,
+    /// The number of deferrals since `opened_count` has last reached [`DEFERRAL_INTERVAL_ROUNDS`], less the first.
+    early_deferral_count: u8,
 }
 
 impl Resumption {
@@ -34,15 +41,34 @@ impl Resumption {
     pub fn record_round(&mut self, now_us: u64, round: Round) {
         if round != self.round {
             let opened_count = self.count_earlier_rounds(now_us, round) + 1;
-            *self = Self { round, opened_at_us: now_us, opened_count };
+            let early_deferral_count = match self.opened_count {
+                DEFERRAL_INTERVAL_ROUNDS.. => 0,
+                _ => self.early_deferral_count + u8::from(self.is_halt(now_us)),
+            };
+            let previous_duration_us = if self.round == 0 { 0 } else { now_us - self.opened_at_us };
+            *self = Self {
+                round,
+                opened_at_us: now_us,
+                opened_count,
+                previous_duration_us,
+                early_deferral_count,
+            };
         }
     }
 
     /// Returns the number of rounds that were opened since the halt and before `round`.
     fn count_earlier_rounds(&self, now_us: u64, round: Round) -> u64 {
-        let is_halt = now_us >= self.opened_at_us + MIN_HALT_US
-            && self.opened_count >= DEFERRAL_INTERVAL_ROUNDS;
-        if is_halt { 0 } else { self.opened_count - u64::from(round == self.round) }
+        if self.is_halt(now_us) { 0 } else { self.opened_count - u64::from(round == self.round) }
+    }
+
+    /// Returns whether the time from the last opened round until `now_us` starts a deferral.
+    fn is_halt(&self, now_us: u64) -> bool {
+        let duration_us = now_us.saturating_sub(self.opened_at_us);
+        let may_be_early = self.previous_duration_us > 0
+            && duration_us >= 2 * self.previous_duration_us
+            && self.early_deferral_count < MAX_EARLY_DEFERRALS;
+        duration_us >= MIN_HALT_US
+            && (self.opened_count >= DEFERRAL_INTERVAL_ROUNDS || may_be_early)
     }
 }
 
@@ -68,6 +94,15 @@ mod tests {
         let rounds =
             (1..40).map(|round| (round, if round == 20 { MIN_HALT_US } else { 1_000_000 }));
         assert_eq!(list_deferred_rounds(rounds), [1, 2, 3, 4, 20, 21, 22, 23]);
+    }
+
+    #[test]
+    fn second_and_third_halt_defer_bundles_again_but_frequent_halts_leave_rounds_with_bundles() {
+        let get_delay_us =
+            |round| if round >= 20 && round % 3 == 2 { MIN_HALT_US } else { 1_000_000 };
+        let deferred_rounds =
+            list_deferred_rounds((1..38).map(|round| (round, get_delay_us(round))));
+        assert_eq!(deferred_rounds, Vec::from_iter((1..=4).chain(20..=29)));
     }
 
     #[test]

@@ -85,12 +85,12 @@ impl Reader {
     }
 
     /// Returns the deadline of a read that starts now.
-    pub(super) fn get_deadline(&self) -> Instant {
+    pub fn get_deadline(&self) -> Instant {
         let (now, read_timeout) = (Instant::now(), self.endpoint.options.read_timeout);
         now + read_timeout.min(Duration::from_secs(u32::MAX.into()))
     }
 
-    pub(super) fn build_timeout_error(&self, cause: &str) -> ReadError {
+    pub fn build_timeout_error(&self, cause: &str) -> ReadError {
         ReadError::Timeout { timeout: self.endpoint.options.read_timeout, cause: cause.into() }
     }
 }

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{ClaimRule, Reader};
-use crate::{CertifiedEntry, Client, ReadError};
+use crate::{CertifiedEntry, Client, ReadError, stopwatch::Stopwatch};
 
 /// The wait of a strict poll for more claims than it needs. It ends only in an outage.
 const FURTHER_CLAIMS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,13 +34,14 @@ const MAX_UNPROVED_BLOCKS: Height = 256;
 pub(super) struct Poller {
     /// The owner, for background tasks.
     reader: Weak<Reader>,
+    created_at: Stopwatch,
     /// When the last successful poll started.
-    started_at: Mutex<Option<Instant>>,
+    started_at: Mutex<Option<Stopwatch>>,
     /// The same for a *strict* poll, which serves callers that accept no age. Its validators first
     /// await the certificates of what they have signed, so it covers receipts that others have just sent.
-    strict_started_at: Mutex<Option<Instant>>,
+    strict_started_at: Mutex<Option<Stopwatch>>,
     /// The latest time at which the nonce of a certified entry was not yet drawn.
-    nonce_time: Mutex<Option<Instant>>,
+    nonce_time: Mutex<Option<Stopwatch>>,
     /// Held during a poll.
     poll_permit: Semaphore,
     /// Held by the background poll, and by the background read of the configuration.
@@ -52,18 +53,36 @@ impl Poller {
         let task_permits = [(); 2].map(|()| Arc::new(Semaphore::new(1)));
         let (started_at, strict_started_at, nonce_time) = Default::default();
         let poll_permit = Semaphore::new(1);
-        Self { reader, started_at, strict_started_at, nonce_time, poll_permit, task_permits }
+        let created_at = Stopwatch::start_now();
+        Self {
+            reader,
+            created_at,
+            started_at,
+            strict_started_at,
+            nonce_time,
+            poll_permit,
+            task_permits,
+        }
     }
 
     /// Returns whether a successful poll started at most `max_age` before `time`.
-    fn is_recent(&self, max_age: Duration, time: Instant) -> bool {
+    fn is_recent(&self, max_age: Duration, time: Stopwatch) -> bool {
         let started_at = if max_age.is_zero() { &self.strict_started_at } else { &self.started_at };
-        started_at.lock().is_some_and(|started_at| time.duration_since(started_at) <= max_age)
+        started_at.lock().is_some_and(|started_at| started_at.get_age_at(time) <= max_age)
+    }
+
+    fn record_nonce_time(&self, time: Instant) {
+        let mut nonce_time = self.nonce_time.lock();
+        if nonce_time.is_none_or(|known| known.get_instant() < time) {
+            // `time` does not show whether a suspension has preceded or followed it.
+            *nonce_time =
+                Some(self.started_at.lock().unwrap_or(self.created_at).move_start_to(time));
+        }
     }
 
     /// Returns `nonce_time`, if it is at most `max_age` before `time`. It never replaces a strict poll.
-    fn find_nonce_time(&self, max_age: Duration, time: Instant) -> Option<Instant> {
-        let is_recent = |nonce_time: &Instant| time.duration_since(*nonce_time) <= max_age;
+    fn find_nonce_time(&self, max_age: Duration, time: Stopwatch) -> Option<Stopwatch> {
+        let is_recent = |nonce_time: &Stopwatch| nonce_time.get_age_at(time) <= max_age;
         self.nonce_time.lock().filter(|_| !max_age.is_zero()).filter(is_recent)
     }
 
@@ -87,8 +106,7 @@ impl Client {
     pub fn record_nonce_time(&self, entry: &CertifiedEntry, time: Instant) {
         if entry.is_own() {
             self.reader.record_height(entry.get_header().height);
-            let mut nonce_time = self.reader.poller.nonce_time.lock();
-            *nonce_time = (*nonce_time).max(Some(time));
+            self.reader.poller.record_nonce_time(time);
         }
     }
 }
@@ -108,7 +126,7 @@ impl Reader {
     /// Like [`Self::poll_validators`]. From half of `max_age` on it polls in the background, so that
     /// frequent callers never wait.
     pub async fn poll_ahead(&self, max_age: Duration) -> Result<(), ReadError> {
-        let (max_age, now) = (self.limit_poll_age(max_age), Instant::now());
+        let (max_age, now) = (self.limit_poll_age(max_age), Stopwatch::start_now());
         if !self.poller.is_recent(max_age, now) {
             let poll = Box::pin(self.poll_validators(max_age, self.get_deadline()));
             return self.endpoint.run_until_refused(poll).await;
@@ -130,7 +148,7 @@ impl Reader {
     ) -> Result<(), ReadError> {
         let max_age = self.limit_poll_age(max_age);
         let (called_at, cause) =
-            (Instant::now(), "too few validators reported their newest header");
+            (Stopwatch::start_now(), "too few validators reported their newest header");
         if self.poller.is_recent(max_age, called_at) {
             return Ok(());
         }
@@ -146,7 +164,7 @@ impl Reader {
                 // Too few validators may be left at the addresses of the genesis.
                 self.read_configuration(0, None, deadline).await?;
             }
-            let (started_at, validator_keys) = (Instant::now(), self.list_validator_keys());
+            let (started_at, validator_keys) = (Stopwatch::start_now(), self.list_validator_keys());
             // Too few validators of the known committee may be left to end the poll.
             let wait_for_other_committee = async {
                 while self.list_validator_keys() == validator_keys {
@@ -229,6 +247,24 @@ impl Reader {
                 // After a failure, the next page starts another read.
                 reader.refresh_configuration(height).await.ok();
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn poll_and_nonce_from_before_a_suspension_are_not_recent() {
+        const MAX_AGE: Duration = Duration::from_secs(3600);
+        for (suspension, expected) in [(Duration::ZERO, true), (2 * MAX_AGE, false)] {
+            let poller = Poller::new(Weak::new());
+            *poller.started_at.lock() = Some(Stopwatch::start_now().add_suspension(suspension));
+            poller.record_nonce_time(Instant::now());
+            let now = Stopwatch::start_now();
+            assert_eq!(poller.is_recent(MAX_AGE, now), expected);
+            assert_eq!(poller.find_nonce_time(MAX_AGE, now).is_some(), expected);
         }
     }
 }

@@ -5,12 +5,14 @@
 
 use std::{
     iter,
+    mem::take,
     num::NonZero,
     sync::{Arc, atomic::Ordering},
     thread,
     time::Duration,
 };
 
+use futures_util::{FutureExt, future::OptionFuture};
 use pelham_types::Bundle;
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -19,7 +21,10 @@ use tokio::{
 };
 
 use super::{
-    SharedState, item::Item, key_refresh::wait_for_lease, ledger_clock::SubmissionClock,
+    SharedState,
+    item::Item,
+    key_refresh::{drop_overdue_items, wait_for_lease},
+    ledger_clock::{SubmissionClock, SubmissionTimes},
     pending_bundle::PendingBundle,
 };
 use crate::{Transfer, endpoint::Endpoint, read::Reader, routing::BundleId};
@@ -42,55 +47,71 @@ pub(super) async fn run_bundler(
     let mut next_bundle_at = Instant::now();
     let clock = shared.ledger_clock.subscribe();
     let lifetime_ms = u64::try_from(endpoint.options.expiry.as_millis()).unwrap_or(u64::MAX);
-    while let Some(first) = transfers.recv().await {
-        shared.start_signal.notify_one();
-        if timeout_at(first.get_deadline(), shared.wait_until_ready()).await.is_err() {
-            shared.free_bytes.add_permits(first.get_reserved_bytes());
-            continue;
+    // The items that wait for a reading of the validators' clocks. Others do not wait with them.
+    let (mut deferred, mut clock_read) = (Vec::<Item>::new(), None);
+    loop {
+        let mut items = Vec::new();
+        tokio::select! {
+            biased;
+            Some(()) = OptionFuture::from(clock_read.as_mut()) => {
+                (items, clock_read) = (take(&mut deferred), None);
+                drop_overdue_items(&shared, &mut items);
+            }
+            Some(first) = transfers.recv() => {
+                shared.start_signal.notify_one();
+                if timeout_at(first.get_deadline(), shared.wait_until_ready()).await.is_err() {
+                    shared.free_bytes.add_permits(first.get_reserved_bytes());
+                    continue;
+                }
+                if Instant::now() < next_bundle_at && transfers.len() < max_transfers {
+                    sleep_until(next_bundle_at).await;
+                }
+                let interval_ms = shared.bundle_interval_ms.load(Ordering::Relaxed);
+                next_bundle_at = Instant::now() + Duration::from_millis(interval_ms);
+                let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
+                items.extend(iter::once(first).chain(others));
+            }
+            else => return,
         }
-        if Instant::now() < next_bundle_at && transfers.len() < max_transfers {
-            sleep_until(next_bundle_at).await;
-        }
-        let interval = Duration::from_millis(shared.bundle_interval_ms.load(Ordering::Relaxed));
-        next_bundle_at = Instant::now() + interval;
-        let others = (0..transfers.len()).map_while(|_| transfers.try_recv().ok());
-        let mut items = Vec::from_iter(iter::once(first).chain(others));
         wait_for_lease(&reader, &shared, &mut items).await;
-        let now_ms = clock.borrow().get_time_ms();
-        for (transfer, _) in items.iter_mut().flat_map(|item| item.iter_mut()) {
-            transfer.start_timeout(now_ms);
+        let times = clock.borrow().get_submission_times();
+        let needs_quorum_time =
+            |item: &Item| item.iter_transfers().any(|transfer| times.needs_quorum_time(transfer));
+        if items.iter().any(needs_quorum_time) {
+            submission_clock.renew_reading();
+            if times.network_ms.is_none() {
+                deferred.extend(items.extract_if(.., |item| needs_quorum_time(item)));
+            }
         }
-        for items in split_into_bundles(items, max_transfers, now_ms) {
+        // Without a reading, only transfers that never pay still have a timeout.
+        for (transfer, _) in items.iter_mut().flat_map(|item| item.iter_mut()) {
+            transfer.start_timeout(times.network_ms.unwrap_or(times.earliest_ms));
+        }
+        if clock_read.is_none()
+            && let Some(deadline) = deferred.iter().map(Item::get_deadline).min()
+        {
+            // A task, because a read that is not polled would delay the other users of the clock.
+            let submission_clock = Arc::clone(&submission_clock);
+            let read =
+                async move { timeout_at(deadline, submission_clock.wait_for_reading()).await };
+            clock_read = Some(tokio::spawn(read).map(drop));
+        }
+        for items in split_into_bundles(items, max_transfers, times.latest_ms) {
             let Ok(slot) = bundles.clone().reserve_owned().await else { return };
+            let Ok(worker) = Arc::clone(&workers).acquire_owned().await else { return };
             let (endpoint, shared, id) = (Arc::clone(&endpoint), Arc::clone(&shared), next_id);
             next_id += 1;
-            let expires_at_ms = (items[0].get_expiry_ms())
-                .unwrap_or_else(|| clock.borrow().get_time_ms().saturating_add(lifetime_ms));
-            let deadline = items.iter().map(Item::get_deadline).max().unwrap_or(next_bundle_at);
-            // Without a submission time, the callers get `Unknown`.
-            let sign_bundle = move |submitted_at_ms: Option<u64>| {
-                let result = match submitted_at_ms {
-                    Some(time_ms) => {
-                        PendingBundle::sign(&endpoint, id, items, (time_ms, expires_at_ms))
-                    }
-                    None => Err(items.iter().map(Item::get_reserved_bytes).sum()),
-                };
-                match result {
+            let SubmissionTimes { earliest_ms, latest_ms, .. } =
+                clock.borrow().get_submission_times();
+            let expires_at_ms =
+                items[0].get_expiry_ms().unwrap_or(latest_ms.saturating_add(lifetime_ms));
+            let times_ms = (earliest_ms.max(times.earliest_ms), expires_at_ms);
+            spawn_blocking(move || {
+                match PendingBundle::sign(&endpoint, id, items, times_ms) {
                     Ok(bundle) => drop(slot.send(bundle)),
                     Err(reserved_bytes) => shared.free_bytes.add_permits(reserved_bytes),
                 }
-            };
-            let time_ms = clock.borrow().find_submission_time_ms(expires_at_ms);
-            if time_ms.is_some() {
-                let Ok(worker) = Arc::clone(&workers).acquire_owned().await else { return };
-                spawn_blocking(move || (sign_bundle(time_ms), drop(worker)));
-                continue;
-            }
-            // Other bundles do not wait for the validators' clocks.
-            let submission_clock = Arc::clone(&submission_clock);
-            tokio::spawn(async move {
-                let read = timeout_at(deadline, submission_clock.read_time_ms(expires_at_ms)).await;
-                spawn_blocking(move || sign_bundle(read.ok()));
+                drop(worker);
             });
         }
     }

@@ -65,10 +65,15 @@ pub(super) async fn wait_for_lease(reader: &Reader, shared: &SharedState, items:
         && let Some(deadline) = items.iter().map(Item::get_deadline).min()
         && timeout_at(deadline, renew_lease(reader)).await.is_err()
     {
-        let now = Instant::now();
-        for item in items.extract_if(.., |item| item.get_deadline() <= now) {
-            shared.free_bytes.add_permits(item.get_reserved_bytes());
-        }
+        drop_overdue_items(shared, items);
+    }
+}
+
+/// Drops the `items` whose deadlines have passed, so that their callers get `Unknown`.
+pub(super) fn drop_overdue_items(shared: &SharedState, items: &mut Vec<Item>) {
+    let now = Instant::now();
+    for item in items.extract_if(.., |item| item.get_deadline() <= now) {
+        shared.free_bytes.add_permits(item.get_reserved_bytes());
     }
 }
 

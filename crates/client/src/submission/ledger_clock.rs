@@ -1,30 +1,33 @@
-//! The two times of a bundle. An expired transfer uses up its ID, so no wrong clock may cause that.
+//! Every time by which the client decides a payment. An expired transfer uses up its ID, so no wrong
+//! clock may cause that.
 //!
-//! A lifetime counts from the *latest* plausible time, and the client signs nothing until it knows that. A
-//! gateway cannot forge a certified header, but it can send an old one. The time is therefore
-//! *established* once it agrees with the local clock, or f + 1 gateways have reported.
+//! A default lifetime counts from the *latest* plausible time, and the client signs nothing until it knows
+//! that. A gateway cannot forge a certified header, but it can send an old one. The time is therefore
+//! *established* once it agrees with the local clock, or f + 1 gateways have reported. A halted ledger's
+//! time jumps to the validators' clocks when it resumes, so those count too.
 //!
-//! A halted ledger's time jumps to the validators' clocks when it resumes, so those count too.
-//!
-//! The submission time is the *earliest* possible time. Only a certified header or a quorum's clocks
-//! can raise it. The operators may have reset ledger time since either arrived, so only a new reading of
-//! those clocks raises it past the local clock.
+//! The ledger checks deadlines of all kinds against a bundle's submission time, which is the *earliest*
+//! possible time. A certified header gives a lower bound, which trails the clocks. So a transfer that a
+//! deadline may decide waits for a reading of a quorum's clocks, from which its timeout counts too.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use pelham_types::{Height, MemberSet, ValidatorIndex};
+use pelham_types::{Height, Kind, MemberSet, ValidatorIndex};
 use tokio::{
+    runtime::Handle,
     sync::{Mutex, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout_at},
 };
 
-use crate::{endpoint::get_unix_time_ms, read::Reader};
+use crate::{ReadError, Transfer, endpoint::get_unix_time_ms, read::Reader, stopwatch::Stopwatch};
 
 /// The most by which a header's time differs from a local clock that agrees with it.
 const MAX_SKEW_MS: u64 = 30_000;
-/// The time for which a reading of a quorum's clocks overrules the local clock.
+/// A local clock that is this close to a reading of a quorum's clocks confirms it.
+const MAX_CONFIRMING_SKEW_MS: u64 = 1000;
+/// The lifetime of a confirmed reading.
 const MAX_QUORUM_TIME_AGE: Duration = Duration::from_secs(30);
-/// The time for which such a reading can expire a bundle whose deadline the local clock has not passed.
+/// The lifetime of any other reading. The validators' clocks may be the wrong ones, and get corrected.
 const MAX_UNCONFIRMED_TIME_AGE: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -35,7 +38,7 @@ pub(super) struct LedgerClock {
     /// The time that the validators have reported, and when it arrived.
     validator_time: (u64, Instant),
     /// A time that an honest validator's clock had passed, and when it arrived.
-    quorum_time: Option<(u64, Instant)>,
+    quorum_time: Option<(u64, Stopwatch)>,
     /// The highest height of a verified header.
     header_height: Height,
     reporters: MemberSet,
@@ -79,6 +82,11 @@ impl LedgerClock {
         agrees_with_local_clock(self.header_time.0)
     }
 
+    /// Returns the time of the highest header, if the local clock shows that no reset has voided it.
+    pub fn find_header_time_ms(&self) -> Option<u64> {
+        self.has_current_header().then_some(self.header_time.0)
+    }
+
     pub fn get_header_height(&self) -> Height {
         self.header_height
     }
@@ -93,82 +101,178 @@ impl LedgerClock {
     }
 
     /// Returns the latest of the local clock, the validators' clocks and the ledger's time, which is
-    /// presumed to advance also while no block is certified.
+    /// presumed to advance also while no block is certified. Only a default lifetime counts from it.
     pub fn get_time_ms(&self) -> u64 {
-        get_unix_time_ms().max(self.get_proved_time_ms()).max(extrapolate_time(self.validator_time))
+        let reported_ms =
+            extrapolate_time(self.header_time).max(extrapolate_time(self.validator_time));
+        get_unix_time_ms().max(reported_ms)
     }
 
-    /// Returns a time that some honest validator's clock has passed, unless a reset has followed.
-    fn get_proved_time_ms(&self) -> u64 {
-        extrapolate_time(self.header_time).max(self.quorum_time.map_or(0, extrapolate_time))
+    /// Records the result of [`Reader::read_quorum_time`]. A local clock within `range_ms` is more
+    /// precise than its start, which lacks the answers' transit time.
+    fn record_quorum_time(&mut self, range_ms: RangeInclusive<u64>) {
+        let local_ms = Some(get_unix_time_ms()).filter(|time_ms| range_ms.contains(time_ms));
+        let time_ms = local_ms.unwrap_or(*range_ms.start());
+        self.quorum_time = Some((time_ms, Stopwatch::start_now()));
+        self.record_validator_time(time_ms);
     }
 
-    fn find_quorum_time_ms(&self, max_age: Duration) -> Option<u64> {
-        self.quorum_time.filter(|(_, read_at)| read_at.elapsed() < max_age).map(extrapolate_time)
+    /// Returns the time by the last reading of a quorum's clocks, and the part of its lifetime that has passed.
+    fn extrapolate_quorum_time(&self) -> Option<(u64, f64)> {
+        let (read_ms, read_at) = self.quorum_time?;
+        let time_ms = extrapolate_time((read_ms, read_at.get_instant()));
+        let is_confirmed = time_ms.abs_diff(get_unix_time_ms()) <= MAX_CONFIRMING_SKEW_MS;
+        let max_age = if is_confirmed { MAX_QUORUM_TIME_AGE } else { MAX_UNCONFIRMED_TIME_AGE };
+        Some((time_ms, read_at.get_age().div_duration_f64(max_age)))
+    }
+
+    /// Returns the time by a quorum's clocks, or `None` if they must be read first.
+    pub fn find_quorum_time_ms(&self) -> Option<u64> {
+        self.extrapolate_quorum_time().filter(|(_, age)| *age < 1.0).map(|(time_ms, _)| time_ms)
+    }
+
+    fn is_reading_due(&self) -> bool {
+        self.extrapolate_quorum_time().is_none_or(|(_, age)| age >= 0.5)
     }
 
     /// Returns a time that some honest validator's clock has passed.
     pub fn get_earliest_time_ms(&self) -> u64 {
-        let confirmed_ms = self.get_proved_time_ms().min(get_unix_time_ms());
-        confirmed_ms.max(self.find_quorum_time_ms(MAX_UNCONFIRMED_TIME_AGE).unwrap_or(0))
+        let certified_ms = extrapolate_time(self.header_time).min(get_unix_time_ms());
+        // The time 0 has passed, also in a ledger whose own time is still 0.
+        certified_ms.max(self.find_quorum_time_ms().unwrap_or(0)).max(1)
     }
 
-    /// Returns the submission time of a bundle with `expires_at_ms`, or `None` if only a quorum's
-    /// clocks can tell whether that has passed.
-    pub fn find_submission_time_ms(&self, expires_at_ms: u64) -> Option<u64> {
-        let earliest_ms = self.get_earliest_time_ms();
-        let is_known = !(earliest_ms..self.get_time_ms()).contains(&expires_at_ms)
-            || self.find_quorum_time_ms(MAX_QUORUM_TIME_AGE).is_some_and(|ms| ms <= expires_at_ms);
-        // The time 0 has passed, also in a ledger whose own time is still 0.
-        (is_known || expires_at_ms == 0).then_some(earliest_ms.max(1))
+    /// Returns the times by which the transfers that are submitted now are decided.
+    pub fn get_submission_times(&self) -> SubmissionTimes {
+        SubmissionTimes {
+            earliest_ms: self.get_earliest_time_ms(),
+            latest_ms: self.get_time_ms(),
+            // Ledger time passes the validators' clocks only between their correction and a reset.
+            network_ms: self.find_quorum_time_ms().map(|time_ms| time_ms.max(self.header_time.0)),
+        }
     }
 }
 
-/// Reads the validators' clocks for a bundle that may have expired.
+/// What the client knows of the current time.
+#[derive(Clone, Copy)]
+pub(super) struct SubmissionTimes {
+    /// The submission time.
+    pub earliest_ms: u64,
+    /// The start of a default lifetime.
+    pub latest_ms: u64,
+    /// The start of a timeout. `None` without a current reading of a quorum's clocks.
+    pub network_ms: Option<u64>,
+}
+
+impl SubmissionTimes {
+    /// Returns whether the outcome of `transfer` can depend on a quorum's clocks.
+    pub fn needs_quorum_time(&self, transfer: &Transfer) -> bool {
+        let is_near = |deadline_ms| self.is_deadline_near(deadline_ms);
+        let has_timeout = transfer.timeout_ms.is_some();
+        transfer.expires_at_ms.is_some_and(is_near)
+            || match transfer.kind {
+                _ if transfer.close_reason.is_some() || transfer.expires_at_ms == Some(0) => false,
+                Kind::Reservation { deadline_ms } | Kind::QueuedTransfer { deadline_ms, .. } => {
+                    has_timeout || is_near(deadline_ms)
+                }
+                // These settle other payments, whose deadlines only the ledger knows.
+                Kind::Accept { .. } | Kind::LinkedReservation { .. } => true,
+                _ => false,
+            }
+    }
+
+    /// Returns whether only a quorum's clocks can tell if `deadline_ms` has passed. The local clock and
+    /// the first validator's may both be slow by [`MAX_SKEW_MS`].
+    fn is_deadline_near(&self, deadline_ms: u64) -> bool {
+        (self.earliest_ms..self.latest_ms.saturating_add(MAX_SKEW_MS)).contains(&deadline_ms)
+    }
+}
+
+/// Reads the clocks of a quorum on demand. One reading serves all callers.
 pub(super) struct SubmissionClock {
     reader: Arc<Reader>,
     clock: watch::Sender<LedgerClock>,
-    /// Held during a read, which serves all bundles that wait.
-    read_lock: Mutex<()>,
+    /// Held during a read.
+    read_lock: Arc<Mutex<()>>,
+    runtime: Handle,
 }
 
 impl SubmissionClock {
     pub fn new(reader: Arc<Reader>, clock: watch::Sender<LedgerClock>) -> Self {
-        Self { reader, clock, read_lock: Mutex::default() }
+        Self { reader, clock, read_lock: Arc::default(), runtime: Handle::current() }
     }
 
-    /// Returns the submission time of a bundle with `expires_at_ms`. It waits for as long as too few
-    /// validators answer, during which nothing could be certified either.
-    pub async fn read_time_ms(&self, expires_at_ms: u64) -> u64 {
-        let find_time_ms = || self.clock.borrow().find_submission_time_ms(expires_at_ms);
-        loop {
-            if let Some(time_ms) = find_time_ms() {
-                return time_ms;
-            }
-            let _guard = self.read_lock.lock().await;
-            if find_time_ms().is_some() {
-                continue;
-            }
-            match Box::pin(self.reader.read_validator_time(|_| false)).await {
-                Ok(time_ms) => {
-                    self.clock.send_modify(|x| x.quorum_time = Some((time_ms, Instant::now())))
-                }
-                Err(_) => sleep(RETRY_DELAY).await,
-            }
+    /// Starts a read in the background once half of the last reading's lifetime has passed, so that
+    /// frequent callers never wait.
+    pub fn renew_reading(&self) {
+        if self.clock.borrow().is_reading_due()
+            && let Ok(guard) = Arc::clone(&self.read_lock).try_lock_owned()
+        {
+            let (reader, clock) = (Arc::clone(&self.reader), self.clock.clone());
+            // After a failure, callers wait for a read of their own.
+            self.runtime.spawn(async move { (read_clocks(&reader, &clock).await.ok(), guard) });
         }
     }
+
+    /// Returns the time by a quorum's clocks.
+    pub async fn read_quorum_time_ms(&self) -> Result<u64, ReadError> {
+        let find_time_ms = || self.clock.borrow().find_quorum_time_ms();
+        if let Some(time_ms) = find_time_ms() {
+            self.renew_reading();
+            return Ok(time_ms);
+        }
+        let deadline = self.reader.get_deadline();
+        let read = async {
+            let _guard = self.read_lock.lock().await;
+            loop {
+                match find_time_ms() {
+                    Some(time_ms) => return Ok(time_ms),
+                    None => read_clocks(&self.reader, &self.clock).await?,
+                }
+            }
+        };
+        timeout_at(deadline, read).await.unwrap_or_else(|_| {
+            Err(self.reader.build_timeout_error("too few validators reported their clocks"))
+        })
+    }
+
+    /// Waits for a current reading, for as long as too few validators answer.
+    pub async fn wait_for_reading(&self) {
+        while self.read_quorum_time_ms().await.is_err() {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns the submission time of a bundle whose only deadline is `expires_at_ms`.
+    pub async fn read_time_ms(&self, expires_at_ms: u64) -> u64 {
+        loop {
+            let times = self.clock.borrow().get_submission_times();
+            if times.network_ms.is_some() || !times.is_deadline_near(expires_at_ms) {
+                return times.earliest_ms;
+            }
+            self.wait_for_reading().await;
+        }
+    }
+}
+
+async fn read_clocks(reader: &Reader, clock: &watch::Sender<LedgerClock>) -> Result<(), ReadError> {
+    let range_ms = Box::pin(reader.read_quorum_time()).await?;
+    clock.send_modify(|clock| clock.record_quorum_time(range_ms));
+    Ok(())
 }
 
 fn extrapolate_time((time_ms, received_at): (u64, Instant)) -> u64 {
     time_ms.saturating_add(received_at.elapsed().as_millis() as u64)
 }
 
-pub fn agrees_with_local_clock(time_ms: u64) -> bool {
+pub(super) fn agrees_with_local_clock(time_ms: u64) -> bool {
     time_ms.abs_diff(get_unix_time_ms()) <= MAX_SKEW_MS
 }
 
 #[cfg(test)]
 mod tests {
+    use pelham_types::{AccountId, CurrencyCode};
+
     use super::*;
 
     const HOUR_MS: u64 = 3_600_000;
@@ -189,40 +293,68 @@ mod tests {
         assert_eq!((clock.is_established(), clock.get_required_gateway_count()), (true, 0));
     }
 
-    #[test]
-    fn only_a_header_or_a_quorum_puts_the_submission_time_past_a_deadline() {
-        let (now_ms, mut clock) = (get_unix_time_ms(), LedgerClock::new(3));
-        clock.record_header(ValidatorIndex(0), 1, now_ms - 2 * HOUR_MS);
-        clock.record_validator_time(now_ms + HOUR_MS);
-        let is_expired = |clock: &LedgerClock, expires_at_ms| {
-            clock.find_submission_time_ms(expires_at_ms).map(|time_ms| time_ms > expires_at_ms)
-        };
-        let deadlines_ms = [-6, -3, -1, 1, 3].map(|x| now_ms.saturating_add_signed(x * 1_800_000));
-        let expected = [Some(true), None, None, None, Some(false)];
-        assert_eq!(deadlines_ms.map(|x| is_expired(&clock, x)), expected);
-        clock.quorum_time = Some((now_ms - HOUR_MS, Instant::now()));
-        let expected = [true, true, false, false, false].map(Some);
-        assert_eq!(deadlines_ms.map(|x| is_expired(&clock, x)), expected);
+    fn build_transfer(kind: Kind, expires_at_ms: Option<u64>) -> Transfer {
+        let transfer = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1).with_kind(kind);
+        Transfer { expires_at_ms, ..transfer }
     }
 
     #[test]
-    fn time_from_before_a_missed_reset_expires_nothing() {
+    fn deadline_of_any_kind_needs_a_quorum_unless_it_is_certainly_past_or_far_ahead() {
         let (now_ms, mut clock) = (get_unix_time_ms(), LedgerClock::new(3));
-        let (deadline_ms, wrong_ms) = (now_ms + HOUR_MS, now_ms + 2 * HOUR_MS);
-        clock.record_header(ValidatorIndex(0), 5, wrong_ms);
-        assert_eq!(clock.find_submission_time_ms(deadline_ms), None);
-        clock.quorum_time = Some((wrong_ms, Instant::now() - MAX_UNCONFIRMED_TIME_AGE));
-        assert_eq!(clock.find_submission_time_ms(deadline_ms), None);
-        clock.quorum_time = Some((now_ms, Instant::now()));
-        assert!(clock.find_submission_time_ms(deadline_ms).unwrap() < deadline_ms);
+        clock.record_header(ValidatorIndex(0), 1, now_ms - 2 * HOUR_MS);
+        clock.record_validator_time(now_ms + HOUR_MS);
+        let times = clock.get_submission_times();
+        for (deadline_ms, expected) in [
+            (now_ms - 3 * HOUR_MS, false),
+            (now_ms - HOUR_MS, true),
+            (now_ms + HOUR_MS + MAX_SKEW_MS - 1, true),
+            (now_ms + 2 * HOUR_MS, false),
+        ] {
+            for transfer in [
+                build_transfer(Kind::Transfer, Some(deadline_ms)),
+                build_transfer(Kind::Reservation { deadline_ms }, None),
+                build_transfer(Kind::QueuedTransfer { deadline_ms, is_urgent: false }, None),
+            ] {
+                assert_eq!(times.needs_quorum_time(&transfer), expected, "{transfer:?}");
+            }
+        }
+        assert!(!times.needs_quorum_time(&build_transfer(Kind::Transfer, None)));
+    }
+
+    #[test]
+    fn local_clock_counts_only_within_the_range_of_a_reading() {
+        let (now_ms, mut clock) = (get_unix_time_ms(), LedgerClock::new(3));
+        for (range_ms, min_expected_ms) in [
+            (now_ms - HOUR_MS..=now_ms + HOUR_MS, now_ms),
+            (now_ms - 2 * HOUR_MS..=now_ms - HOUR_MS, now_ms - 2 * HOUR_MS),
+            (now_ms + HOUR_MS..=now_ms + 2 * HOUR_MS, now_ms + HOUR_MS),
+        ] {
+            clock.record_quorum_time(range_ms);
+            let time_ms = clock.extrapolate_quorum_time().unwrap().0;
+            assert!((min_expected_ms..min_expected_ms + HOUR_MS / 2).contains(&time_ms));
+        }
+    }
+
+    #[test]
+    fn time_from_before_a_missed_reset_or_a_suspension_decides_nothing() {
+        let (now_ms, mut clock) = (get_unix_time_ms(), LedgerClock::new(3));
+        clock.record_header(ValidatorIndex(0), 5, now_ms + 2 * HOUR_MS);
+        let read_at = Stopwatch::start_now().add_suspension(MAX_UNCONFIRMED_TIME_AGE);
+        for wrong_ms in [now_ms + 2 * HOUR_MS, now_ms - 2 * HOUR_MS] {
+            clock.quorum_time = Some((wrong_ms, read_at));
+            let times = clock.get_submission_times();
+            assert!(times.network_ms.is_none() && times.earliest_ms < now_ms + HOUR_MS);
+        }
+        clock.quorum_time =
+            Some((get_unix_time_ms(), Stopwatch::start_now().add_suspension(MAX_QUORUM_TIME_AGE)));
+        assert_eq!(clock.find_quorum_time_ms(), None);
     }
 
     #[test]
     fn a_higher_header_with_an_earlier_time_voids_earlier_readings() {
         let (now_ms, mut clock) = (get_unix_time_ms(), LedgerClock::new(3));
         clock.record_header(ValidatorIndex(0), 5, now_ms + HOUR_MS);
-        clock.record_validator_time(now_ms + HOUR_MS);
-        clock.quorum_time = Some(clock.validator_time);
+        clock.record_quorum_time(now_ms + HOUR_MS..=now_ms + HOUR_MS);
         clock.record_header(ValidatorIndex(1), 4, now_ms);
         assert!(clock.get_time_ms() >= now_ms + HOUR_MS, "a lower header counted");
         clock.record_header(ValidatorIndex(1), 6, now_ms);

@@ -38,7 +38,6 @@ use tokio::{
 };
 
 pub(crate) use self::key_refresh::get_key_lease;
-pub(crate) use self::ledger_clock::agrees_with_local_clock;
 use self::{
     comparison::{Comparator, Comparison},
     intake::{Intake, WindowSlot},
@@ -49,7 +48,7 @@ use self::{
 };
 pub use self::{intake::Overload, key_refresh::get_key_retirement_time};
 use crate::{
-    CertifiedEntry, PendingTransfer, ResultHandler, Statistics, SubmitError, Transfer,
+    CertifiedEntry, PendingTransfer, ReadError, ResultHandler, Statistics, SubmitError, Transfer,
     TransferResult, endpoint::Endpoint, read::Reader,
 };
 
@@ -286,6 +285,25 @@ impl Submitter {
     /// See [`SubmissionClock::read_time_ms`].
     pub async fn read_submission_time_ms(&self, expires_at_ms: u64) -> u64 {
         self.submission_clock.read_time_ms(expires_at_ms).await
+    }
+
+    pub fn get_earliest_time_ms(&self) -> u64 {
+        self.shared.ledger_clock.borrow().get_earliest_time_ms()
+    }
+
+    pub fn find_header_time_ms(&self) -> Option<u64> {
+        self.shared.ledger_clock.borrow().find_header_time_ms()
+    }
+
+    /// Returns [`SubmissionTimes::network_ms`](ledger_clock::SubmissionTimes::network_ms), and renews its reading.
+    pub fn find_network_time_ms(&self) -> Option<u64> {
+        self.submission_clock.renew_reading();
+        self.shared.ledger_clock.borrow().get_submission_times().network_ms
+    }
+
+    /// See [`SubmissionClock::read_quorum_time_ms`].
+    pub async fn read_quorum_time_ms(&self) -> Result<u64, ReadError> {
+        self.submission_clock.read_quorum_time_ms().await
     }
 
     /// Returns the result of `transfer` from the `entry` under its id.

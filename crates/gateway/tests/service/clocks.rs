@@ -1,18 +1,24 @@
 //! The time from which a transfer's lifetime counts, and its submission time, while the ledger is halted.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering},
+    num::NonZeroU32,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::UNIX_EPOCH,
 };
 
-use pelham_client::Transfer;
+use pelham_client::{Cursor, Mode, Transfer, get_unix_time_ms};
 use pelham_execution::testing::EUR;
-use pelham_types::{AccountId, Outcome, client_protocol::ServerMessage};
+use pelham_types::{
+    AccountId, Bundle, Kind, Link, LinkLeg, Outcome, client_protocol::ServerMessage,
+};
 
 use crate::{
     client_submission::advance_ledger_time,
     fixture::{Fixture, wait_until},
-    groups::split_result,
+    groups::{split_result, start_funded},
 };
 
 const HOUR_MS: u64 = 3_600_000;
@@ -84,4 +90,102 @@ async fn a_deadline_has_passed_only_by_the_clocks_of_a_quorum() {
     ] {
         assert_eq!(is_expired(lifetime_ms, is_majority, offset_ms).await, expected, "{case}");
     }
+}
+
+/// Returns a funded fixture whose ledger time is far behind, and in which the clocks of most validators
+/// or only the bank's own are `offset_ms` ahead of the local one. It executes no bundles yet.
+async fn start_with_clock_offset(is_majority: bool, offset_ms: i64) -> Arc<Fixture> {
+    let fixture = start_funded(AccountId(2)).await;
+    *fixture.mutates_majority.lock() = is_majority;
+    fixture.set_mutation(move |message| {
+        if let ServerMessage::Clock { time_ms } = message {
+            *time_ms = time_ms.saturating_add_signed(offset_ms);
+        }
+    });
+    fixture
+}
+
+fn build_payment(expires_at_ms: Option<u64>, mode: Mode, timeout_ms: u32) -> Transfer {
+    let transfer = Transfer { expires_at_ms, ..Transfer::new(AccountId(3), EUR, 1) };
+    transfer.with_mode(mode, NonZeroU32::new(timeout_ms).unwrap())
+}
+
+/// Returns the first bundle that a new client of member 2 signs for `transfer`.
+async fn capture_bundle(fixture: &Fixture, transfer: Transfer) -> Bundle {
+    fixture.sink.bundles.lock().clear();
+    let (client, id) = (fixture.create_client(AccountId(2)), transfer.id);
+    let _pending = client.submit(transfer).await.unwrap();
+    let find_bundle = || {
+        let bundles = fixture.sink.bundles.lock();
+        bundles.iter().map(|x| x.bundle.clone()).find(|bundle| bundle.instructions[0].id == id)
+    };
+    wait_until(|| find_bundle().is_some()).await;
+    find_bundle().unwrap()
+}
+
+#[tokio::test]
+async fn submission_time_is_current_for_every_kind_that_a_deadline_decides() {
+    let fixture = start_with_clock_offset(false, 0).await;
+    let deadline_ms = get_unix_time_ms() - 1000;
+    let plain = || Transfer::new(AccountId(3), EUR, 1);
+    let leg = plain();
+    let terms = [
+        LinkLeg::from_instruction(AccountId(2), &leg.to_bare_instruction()),
+        LinkLeg::from_instruction(AccountId(1), &plain().to_bare_instruction()),
+    ];
+    let leg_kind = Link::build_reservation_kind(&terms, AccountId(2), leg.id, u64::MAX).unwrap();
+    let first_entry = Cursor { height: 1, position: 0 };
+    for transfer in [
+        plain().with_kind(Kind::QueuedTransfer { deadline_ms, is_urgent: false }),
+        plain().with_kind(Kind::Reservation { deadline_ms }),
+        plain().with_kind(Kind::Accept { payment_id: leg.id, first_entry }),
+        leg.with_kind(leg_kind),
+    ] {
+        let bundle = capture_bundle(&fixture, transfer.clone()).await;
+        assert!(bundle.submitted_at_ms > Some(deadline_ms), "{:?}", transfer.kind);
+    }
+}
+
+#[tokio::test]
+async fn timeout_counts_from_the_clocks_of_a_quorum() {
+    const TIMEOUT_MS: u32 = 5000;
+    for (is_majority, offset_ms, case) in [
+        (true, -(HOUR_MS as i64), "the local clock is fast"),
+        (true, HOUR_MS as i64, "the local clock is slow"),
+        (false, 25_000, "the bank's validator is fast"),
+    ] {
+        let fixture = start_with_clock_offset(is_majority, offset_ms).await;
+        if !is_majority {
+            advance_ledger_time(&fixture, 0);
+        }
+        let get_network_time_ms =
+            || get_unix_time_ms().saturating_add_signed(i64::from(is_majority) * offset_ms);
+        let start_ms = get_network_time_ms();
+        let bundle =
+            capture_bundle(&fixture, build_payment(None, Mode::TwoPhase, TIMEOUT_MS)).await;
+        let Kind::Reservation { deadline_ms } = bundle.instructions[0].kind else {
+            panic!("{bundle:?}")
+        };
+        // An answer's transit time makes the reading low, by at most the duration of this test.
+        let end_ms = get_network_time_ms() + 1000;
+        let expected_ms = 2 * start_ms - end_ms..end_ms;
+        assert!(expected_ms.contains(&(deadline_ms - u64::from(TIMEOUT_MS))), "{case}");
+    }
+}
+
+#[tokio::test]
+async fn slow_local_clock_and_slow_first_validator_do_not_hide_a_passed_deadline() {
+    let fixture = start_with_clock_offset(true, 0).await;
+    advance_ledger_time(&fixture, 0);
+    // Only the first answer agrees with the local clock.
+    let answer_count = AtomicUsize::new(0);
+    fixture.set_mutation(move |message| {
+        if let ServerMessage::Clock { time_ms } = message
+            && answer_count.fetch_add(1, Ordering::Relaxed) > 0
+        {
+            *time_ms += 25_000;
+        }
+    });
+    let transfer = build_payment(Some(get_unix_time_ms() + 15_000), Mode::Immediate, 1);
+    assert!(capture_bundle(&fixture, transfer).await.is_expired_at(0));
 }

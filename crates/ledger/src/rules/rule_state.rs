@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::hash_value;
 use pelham_types::{AccountId, Digest, Height, RULE_VERSION_5, RuleCommitment, RuleVersion};
 
-use super::{LedgerClock, day::BusinessDay, termination::Terminations};
+use super::{LedgerClock, day::BusinessDay, termination::Terminations, time::ReadingPeriods};
 use crate::state::FailedLegs;
 
 /// The state that only rule versions from 4 have, with the roots of their tables. Headers commit to
@@ -35,6 +35,7 @@ pub(crate) struct Version5State {
     pub bucket_digests: Vec<(AccountId, Digest)>,
     pub(super) terminations: Terminations,
     pub(super) failed_legs: Arc<FailedLegs>,
+    pub reading_periods: ReadingPeriods,
 }
 
 impl RuleState {

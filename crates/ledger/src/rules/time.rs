@@ -4,6 +4,9 @@
 //! At least one of the f + k + 1 highest readings is from a correct clock, so ledger time never
 //! passes the correct clocks. They are at least f + k + 1 themselves, so the others cannot hold it back.
 //!
+//! From rule version 5 a silent validator's reading becomes stale. Otherwise the readings of clocks that
+//! were wrong at different times could add up to f + k + 1.
+//!
 //! Executing a batch again changes nothing here, so an executor may skip a repeated one.
 
 use std::collections::BTreeMap;
@@ -13,6 +16,35 @@ use pelham_types::{Batch, FaultBounds, Height, Round, ValidatorIndex};
 
 /// A reset lowers ledger time only to a value with f + k + 1 readings this close, and only by more than this.
 const RESET_TOLERANCE_MS: u64 = 2000;
+
+/// A period of [`ReadingPeriods`] lasts at least this long by ledger time, and at least this many rounds.
+/// A running validator adds a reading every 500 ms, or in each round if those take longer.
+const MIN_PERIOD_MS: u64 = 5000;
+const MIN_PERIOD_ROUNDS: Round = 8;
+
+/// Divides the rounds into periods. Only the readings of the current and the previous one count.
+///
+/// A period ends only when ledger time has changed, so the running validators' readings always count again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReadingPeriods {
+    previous_start_round: Round,
+    start_round: Round,
+    start_time_ms: u64,
+}
+
+impl ReadingPeriods {
+    /// Returns the first round whose readings count in the block at `height`.
+    pub fn advance_period(&mut self, height: Height, parent_time_ms: u64) -> Round {
+        if height >= self.start_round + MIN_PERIOD_ROUNDS
+            && parent_time_ms.abs_diff(self.start_time_ms) >= MIN_PERIOD_MS
+        {
+            let previous_start_round = self.start_round;
+            *self =
+                Self { previous_start_round, start_round: height, start_time_ms: parent_time_ms };
+        }
+        self.previous_start_round
+    }
+}
 
 /// The state from which ledger time follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,10 +75,11 @@ impl LedgerClock {
         &self.decrease_heights
     }
 
-    /// Returns the time of the block at `height`, which includes `batches`.
+    /// Returns the time of the block at `height`, which includes `batches`. Readings of rounds below
+    /// `min_round` are stale.
     pub(crate) fn advance_time<'a>(
         &mut self,
-        height: Height,
+        (height, min_round): (Height, Round),
         parent_time_ms: u64,
         bounds: FaultBounds,
         batches: impl Iterator<Item = &'a Batch>,
@@ -56,8 +89,11 @@ impl LedgerClock {
         if self.readings.len() < bounds.quorum {
             return parent_time_ms;
         }
-        let mut times_ms = Vec::from_iter(self.readings.values().map(|(_, time_ms)| *time_ms));
-        let index = times_ms.len() - bounds.get_unimpaired_quorum();
+        let readings = self.readings.values().filter(|(round, _)| *round >= min_round);
+        let mut times_ms = Vec::from_iter(readings.map(|(_, time_ms)| *time_ms));
+        let Some(index) = times_ms.len().checked_sub(bounds.get_unimpaired_quorum()) else {
+            return parent_time_ms;
+        };
         let time_ms = *times_ms.select_nth_unstable(index).1;
         self.is_reset_pending &= parent_time_ms.saturating_sub(time_ms) > RESET_TOLERANCE_MS;
         // Among only q readings, `time_ms` may be a slow clock's. These include a correct one.
@@ -104,6 +140,7 @@ mod tests {
     #[derive(Clone, Debug, Default, PartialEq)]
     struct Chain {
         clock: LedgerClock,
+        periods: ReadingPeriods,
         height: Height,
         time_ms: u64,
     }
@@ -122,8 +159,13 @@ mod tests {
         fn add_block(&mut self, batches: &[Batch]) -> u64 {
             let bounds = FaultBounds::from_validator_count(6).unwrap();
             self.height += 1;
-            self.time_ms =
-                self.clock.advance_time(self.height, self.time_ms, bounds, batches.iter());
+            let min_round = self.periods.advance_period(self.height, self.time_ms);
+            self.time_ms = self.clock.advance_time(
+                (self.height, min_round),
+                self.time_ms,
+                bounds,
+                batches.iter(),
+            );
             self.time_ms
         }
 
@@ -185,12 +227,27 @@ mod tests {
         assert_eq!(chain.add_readings(&[900, 900, 101, 101]), 101);
     }
 
+    #[test]
+    fn reading_of_a_silent_validator_becomes_stale() {
+        const WRONG_MS: u64 = 1 << 40;
+        for round_ms in [10, 1000, 20_000] {
+            let (mut chain, mut now_ms) = (Chain::default(), 100_000);
+            chain.add_readings(&[now_ms, now_ms, now_ms, now_ms, WRONG_MS, WRONG_MS]);
+            for _ in 0..(2 * MIN_PERIOD_ROUNDS).max(2 * MIN_PERIOD_MS / round_ms) + 2 {
+                now_ms += round_ms;
+                assert_eq!(chain.add_readings(&[now_ms; 4]), now_ms);
+            }
+            let time_ms = chain.add_readings(&[WRONG_MS, now_ms, now_ms, now_ms]);
+            assert_eq!(time_ms, now_ms, "rounds of {round_ms} ms");
+        }
+    }
+
     proptest! {
         #[test]
         fn repeated_batches_change_nothing(
             steps in prop::collection::vec(
                 (0..4u64, 0..12u64, prop::collection::vec(0..9000u64, 0..=6), 0..6u8),
-                1..12,
+                1..40,
             ),
         ) {
             let (mut skipping, mut repeating) = (Chain::default(), Chain::default());

@@ -7,7 +7,11 @@ use pelham_types::{
 use rand::Rng;
 
 use super::{MAX_READY_LAG_BLOCKS, Validator};
-use crate::{ValidatorError, outbox::Outbox, restart::Progress};
+use crate::{
+    ValidatorError,
+    outbox::Outbox,
+    restart::{BOUND_MARGIN_ROUNDS, Progress},
+};
 
 impl Validator {
     /// Makes a changed restart state durable at once. A process may stop before its first poll, as
@@ -28,6 +32,10 @@ impl Validator {
             current_height: is_current.then_some(self.execution.executed_height),
         };
         if let Some(first_round) = self.restart.advance_stage(&progress) {
+            let bound = self.restart.get_answered_round().map(|round| round + BOUND_MARGIN_ROUNDS);
+            if bound.is_some_and(|bound| progress.notarized_round >= bound) {
+                self.clock.require_confirmation(now_us);
+            }
             self.start_signing(first_round);
             self.log.start_mirroring();
             self.is_sync_required = true;

@@ -100,6 +100,34 @@ fn only_more_than_f_plus_k_reboots_during_a_clock_step_move_ledger_time() {
 }
 
 #[test]
+fn reboots_with_fast_clocks_do_not_move_the_time_of_a_running_ledger() {
+    for seed in 0..4 {
+        let scenario = create_clock_scenario(6, THREE_HOURS_MS, SECOND_US);
+        let mut scenario = Scenario { seed, duration_us: 16 * SECOND_US, ..scenario };
+        for index in ValidatorIndex::iter_first(6) {
+            let (targets, at_us) =
+                ([index].into_iter().collect(), (2 + 2 * u64::from(index.0)) * SECOND_US);
+            scenario
+                .faults
+                .extend([(at_us, Fault::LosePower(targets)), (at_us, Fault::Start(targets))]);
+        }
+        let lags_ms = list_lags_ms(&run_scenario(scenario), |sample| sample.entry_count > 0);
+        assert!(lags_ms.iter().all(|lag_ms| (0..5000).contains(lag_ms)), "{seed}: {lags_ms:?}");
+    }
+}
+
+#[test]
+fn ledger_time_advances_after_all_validators_reboot_with_slow_clocks() {
+    for seed in 0..4 {
+        let mut scenario = Scenario::new(seed, 6, 20 * SECOND_US).unwrap();
+        scenario.faults.extend(skew_clocks(6, -THREE_HOURS_MS, SECOND_US));
+        scenario.faults.extend(reboot_validators(6, 2 * SECOND_US));
+        let lags_ms = list_lags_ms(&run_scenario(scenario), |sample| sample.entry_count > 0);
+        assert!(lags_ms.iter().all(|lag_ms| (0..5000).contains(lag_ms)), "{seed}: {lags_ms:?}");
+    }
+}
+
+#[test]
 fn reset_undoes_a_wrong_time_while_settlement_continues() {
     for (seed, offset_ms) in (0..6).zip([THREE_HOURS_MS, -THREE_HOURS_MS].into_iter().cycle()) {
         let mut scenario = Scenario::new(seed, 6, 16 * SECOND_US).unwrap();
@@ -146,4 +174,41 @@ fn blocks_proposed_after_a_halt_have_no_entries_until_ledger_time_is_current() {
         let late_count = lags_ms.iter().filter(|lag_ms| **lag_ms > 5000).count();
         assert!(late_count <= 2, "seed {seed}: {late_count} blocks with entries have an old time");
     }
+}
+
+/// Returns the greatest lag of a block with entries, if 3 of 6 validators pause for 10 s under load.
+fn find_highest_lag_in_a_halt_ms(seed: u64) -> i64 {
+    let mut scenario = Scenario::new(seed, 6, 16 * SECOND_US).unwrap();
+    let targets: MemberSet = ValidatorIndex::iter_first(3).collect();
+    scenario.faults.push((2 * SECOND_US + 10_000 * seed, Fault::Pause(targets)));
+    scenario.faults.push((12 * SECOND_US, Fault::Resume(targets)));
+    list_lags_ms(&run_scenario(scenario), |sample| sample.entry_count > 0)
+        .into_iter()
+        .max()
+        .unwrap()
+}
+
+#[test]
+#[should_panic(expected = "a payment was certified with the time from before the halt")]
+fn known_issue_block_proposed_before_a_halt_is_certified_after_its_deadlines() {
+    let lag_ms = (0..8).map(find_highest_lag_in_a_halt_ms).max().unwrap();
+    assert!(lag_ms < 3000, "a payment was certified with the time from before the halt");
+}
+
+#[test]
+#[should_panic(expected = "WrongLedgerTime")]
+fn known_issue_reboots_with_fast_clocks_in_a_halt_move_ledger_time() {
+    Simulation::new(create_reboot_scenario(0, 6)).run().map(drop).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "ledger time omits the outage")]
+fn known_issue_ledger_time_omits_an_outage_after_which_all_clocks_are_slow() {
+    let mut scenario = Scenario::new(0, 6, 20 * SECOND_US).unwrap();
+    let targets: MemberSet = ValidatorIndex::iter_first(6).collect();
+    scenario.faults.extend(skew_clocks(6, -THREE_HOURS_MS, SECOND_US));
+    scenario.faults.push((2 * SECOND_US, Fault::LosePower(targets)));
+    scenario.faults.push((12 * SECOND_US, Fault::Start(targets)));
+    let lags_ms = list_lags_ms(&run_scenario(scenario), |x| x.certified_at_us > 18 * SECOND_US);
+    assert!(lags_ms.iter().all(|lag_ms| *lag_ms < 5000), "ledger time omits the outage");
 }
