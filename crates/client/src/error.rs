@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pelham_types::{AccountId, ValidatorIndex};
+use pelham_types::{AccountId, TransferId, ValidatorIndex};
 
 /// The genesis lists the signing key for another member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +19,11 @@ pub enum SubmitError {
     PayloadTooLarge(usize),
     #[error("the currency code is not three upper-case letters")]
     MalformedCurrency,
+    #[error(
+        "the reference is empty, a placeholder such as NOTPROVIDED, or damaged, as by padding; if a \
+         transfer already has exactly this reference, use Transfer::with_id with its UUID {0}"
+    )]
+    InvalidReference(TransferId),
     #[error(
         "the transfer's fields do not fit its kind, or its keys and slot are more than 2, repeat an \
          id or follow neither a payment nor a close"

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use pelham_crypto::{Digest, envelope::MAX_HEADER_BYTES};
 use pelham_types::{
     AccountId, Bundle, CloseReason, CurrencyCode, Instruction, Kind, Link, MAX_PAYLOAD_BYTES,
-    OPERATOR, ReasonCode, ReferenceHashes, TransferId, derive_transfer_id, normalize_reference,
+    OPERATOR, ReasonCode, ReferenceHashes, TransferId, derive_transfer_id,
+    input::parse_transfer_id, normalize_reference,
 };
 use tokio::sync::oneshot;
 
@@ -384,6 +385,11 @@ impl Transfer {
         }
         if !self.currency.is_well_formed() {
             return Err(SubmitError::MalformedCurrency);
+        }
+        // A close pays nothing, and is how a program gets the outcome of such a reference.
+        let reference = self.get_reference().filter(|_| self.close_reason.is_none());
+        if reference.is_some_and(|text| parse_transfer_id(text).is_err()) {
+            return Err(SubmitError::InvalidReference(self.id));
         }
         let is_supported = !matches!(self.kind, Kind::Operation | Kind::Extension { .. });
         let (first, keys) = (self.to_instruction(Digest::ZERO), Vec::from_iter(self.iter_keys()));

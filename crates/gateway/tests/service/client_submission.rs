@@ -258,6 +258,11 @@ async fn invalid_input_is_refused_locally() {
     assert_eq!(client.try_submit(oversized).unwrap_err(), SubmitError::PayloadTooLarge(65_537));
     let malformed = Transfer::new(AccountId(3), CurrencyCode(*b"eu1"), 1);
     assert_eq!(client.try_submit(malformed).unwrap_err(), SubmitError::MalformedCurrency);
+    for reference in ["", "NOTPROVIDED", "INV-1 ", "INV-1\r"] {
+        let transfer = Transfer::new(AccountId(3), EUR, 1).with_reference(reference);
+        let expected = SubmitError::InvalidReference(transfer.id);
+        assert_eq!(client.try_submit(transfer).unwrap_err(), expected, "{reference:?}");
+    }
     let key = fixture.chain.lock().keys.client_keys[3].clone();
     let result = Client::new(fixture.network.clone(), AccountId(2), key, ClientOptions::default());
     assert_eq!(result.err(), Some(KeyError(AccountId(2))));
