@@ -247,14 +247,23 @@ fn a_creditor_that_requires_acceptance_gets_no_payment_without_it() {
 
 #[test]
 fn a_connector_rejects_a_payload_that_it_cannot_read() {
-    let cluster = TestCluster::start();
+    assert_lost_key_ends_reservation(4, "rejected", "RJCT AB09");
+}
+
+#[test]
+fn a_replacement_of_the_creditors_key_ends_its_reservations() {
+    assert_lost_key_ends_reservation(5, "creditor_key_revoked", "RJCT AC06");
+}
+
+fn assert_lost_key_ends_reservation(rule_version: u32, outcome: &str, status: &str) {
+    let cluster = TestCluster::start_with_rule_version(rule_version);
     let debtor = TestConnector::start(&cluster, 0, "");
     let query = format!("mode=two_phase&{LONG_TIMEOUT}");
     assert_eq!(submit_message(&debtor, &format!("{query}&wait=false"), PACS008), "ACSP RESERVED");
     let creditor = replace_lost_key(&cluster, 1);
     let items = wait_for_items(&creditor, "open=true&payloads=true", 2);
-    assert_eq!(list_fields(&items, "outcome"), ["reserved", "rejected"]);
-    assert_eq!(submit_message(&debtor, &query, PACS008), "RJCT AB09");
+    assert_eq!(list_fields(&items, "outcome"), ["reserved", outcome]);
+    assert_eq!(submit_message(&debtor, &query, PACS008), status);
 }
 
 #[test]
