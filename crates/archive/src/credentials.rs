@@ -2,13 +2,24 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use object_store::{CredentialProvider, aws::AwsCredential};
 use parking_lot::Mutex;
 
 use crate::environment::read_assignments;
+
+/// Names the file that was the source of the credentials before the process replaced itself.
+const SOURCE_VARIABLE: &str = "PELHAM_S3_CREDENTIALS_SOURCE";
+
+static SOURCE_PATH: OnceLock<PathBuf> = OnceLock::new();
+
+/// Returns the variable that a new run of this process needs to keep following the file of its S3
+/// credentials. It inherits those of the first start, which would otherwise override that file.
+pub fn get_restart_variable() -> Option<(&'static str, &'static Path)> {
+    Some((SOURCE_VARIABLE, SOURCE_PATH.get()?))
+}
 
 /// Reads `path` for each request, and keeps the last valid credentials.
 #[derive(Debug)]
@@ -22,9 +33,13 @@ impl FileCredentials {
     /// Returns `None` unless `path` is the source of the credentials in `environment`. It also is if
     /// systemd has copied its variables to the process.
     pub fn open(path: &Path, environment: &[(String, String)]) -> Option<Self> {
-        let credential = read_credential(path).ok()?;
-        let is_source = parse_credential(environment).ok()? == credential;
-        is_source.then(|| Self { path: path.into(), state: Mutex::new((credential.into(), None)) })
+        let credential = parse_credential(environment).ok()?;
+        let was_source =
+            environment.iter().any(|(name, value)| name == SOURCE_VARIABLE && path == Path::new(value));
+        (was_source || read_credential(path).ok()? == credential).then(|| {
+            SOURCE_PATH.get_or_init(|| path.into());
+            Self { path: path.into(), state: Mutex::new((credential.into(), None)) }
+        })
     }
 }
 

@@ -45,6 +45,7 @@ mod scanner;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use credentials::get_restart_variable;
 pub use archiver::{
     Archiver, choose_segment_bytes, measure_hot_bytes, measure_id_bytes, reserve_space,
 };
