@@ -153,6 +153,7 @@ class ExamplesTest(unittest.TestCase):
         opening = json.dumps({"salt": "invoice 7 is paid", "body_hash": "00" * 32})
         for original, replacement, exit_code in [
             (amount, amount, 0),
+            (text, json.dumps([("entry", "forged"), *receipt.items()]), 1),
             (amount, f'{amount}, "amount": "1000000.00"', 1),
             (amount, f'"amount_minor_units": "100000000", {amount}', 1),
             (amount, '"amount_minor_units": 100.99', 1),

@@ -175,7 +175,9 @@ def build_unique_object(pairs: list[tuple[str, object]]) -> JsonObject:
 
 
 def load_document(path: Path) -> JsonObject:
-    return dict(json.loads(path.read_bytes(), object_pairs_hook=build_unique_object))
+    document = json.loads(path.read_bytes(), object_pairs_hook=build_unique_object)
+    require_condition(isinstance(document, dict), "the document is not an object")
+    return dict(document)
 
 
 def load_genesis(path: Path) -> JsonObject:
