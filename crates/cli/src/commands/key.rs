@@ -64,7 +64,8 @@ async fn rotate_key(arguments: &OperatorArguments, key: &KeyArguments) -> anyhow
     if let Some(entry) = arguments.find_earlier_entry(&session).await? {
         let (instruction, keys) = (&entry.get_entry().instruction, &session.keys);
         let pairs = keys.iter().flat_map(|new| keys.iter().map(move |old| (old, new)));
-        for (old_key, new_key) in pairs {
+        let is_requested = |new_key| key.signing_key.as_ref().is_none_or(|x| x.has_key(new_key));
+        for (old_key, new_key) in pairs.filter(|(_, new_key)| is_requested(new_key)) {
             // A retired key may have been deleted from its token.
             let rotation = build_rotation(&session, old_key.get_public_key(), new_key).await.ok();
             if let Some(rotation) = rotation.filter(|it| it.matches_instruction(instruction)) {
@@ -120,8 +121,9 @@ impl KeyFile {
 
     /// Adds a key that clients use once the ledger lists it. Creates the file if it is lost.
     ///
-    /// By default it is generated where `used_key` is, or else the file's newest key, so that no
-    /// command moves a key out of its token unasked.
+    /// By default it is generated where `used_key` is. Without that, the ledger may list the current
+    /// key or any pending one, so a token of any of them is used. No command thus moves a key out of
+    /// its token unasked.
     fn add_new_key(
         &self,
         arguments: &KeyArguments,
@@ -129,9 +131,10 @@ impl KeyFile {
     ) -> anyhow::Result<ClientKey> {
         let keys: Option<ClientKeys> =
             self.path.try_exists()?.then(|| load_secret(&self.path)).transpose()?;
-        let predecessor = keys.as_ref().map(|keys| {
-            let used_key = used_key.and_then(|key| keys.find_key(&key));
-            used_key.or(keys.get_pending().last()).unwrap_or(keys.get_current())
+        let predecessor = keys.as_ref().and_then(|keys| {
+            let mut candidates = keys.get_pending().iter().rev().chain([keys.get_current()]);
+            let token_key = candidates.find(|key| matches!(key, ClientKey::Token { .. }));
+            used_key.and_then(|key| keys.find_key(&key)).or(token_key)
         });
         let location = match (&arguments.signing_key, predecessor) {
             (Some(location), _) => location.clone(),

@@ -93,6 +93,25 @@ fn member_moves_its_key_into_a_token_and_keeps_its_payloads() {
 
 #[test]
 #[ignore = "needs softhsm2-util"]
+fn key_is_in_the_file_only_on_request() {
+    let mut test = TestCluster::start();
+    let option = create_token(&mut test);
+    test.run_as(0, "key generate").expect_exit(0);
+    test.run_as(0, "key rotate --id A").expect_exit(0);
+    let rotate_key = |arguments: &str| test.run_as(0, &format!("key rotate --json {arguments}"));
+    assert_eq!(rotate_key(&format!("--id A {option}")).expect_json(1)["outcome"], "conflict");
+    for _ in 0..2 {
+        assert_eq!(rotate_key(&format!("--id B {option}")).expect_json(0)["outcome"], "applied");
+    }
+    assert_eq!(rotate_key("--id B --signing-key file").expect_json(1)["outcome"], "conflict");
+
+    test.run_as(0, "key generate").expect_exit(0);
+    let keys: ClientKeys = load_secret(&test.get_path(KEY_FILE)).unwrap();
+    assert!(matches!(keys.get_pending(), [ClientKey::Separate { .. }, ClientKey::Token { .. }]));
+}
+
+#[test]
+#[ignore = "needs softhsm2-util"]
 fn operators_and_a_new_member_register_keys_of_a_token() {
     let mut test = TestCluster::start();
     let option = create_token(&mut test);
