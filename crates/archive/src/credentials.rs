@@ -34,8 +34,9 @@ impl FileCredentials {
     /// systemd has copied its variables to the process.
     pub fn open(path: &Path, environment: &[(String, String)]) -> Option<Self> {
         let credential = parse_credential(environment).ok()?;
-        let was_source =
-            environment.iter().any(|(name, value)| name == SOURCE_VARIABLE && path == Path::new(value));
+        let was_source = environment
+            .iter()
+            .any(|(name, value)| name == SOURCE_VARIABLE && path == Path::new(value));
         (was_source || read_credential(path).ok()? == credential).then(|| {
             SOURCE_PATH.get_or_init(|| path.into());
             Self { path: path.into(), state: Mutex::new((credential.into(), None)) }

@@ -45,12 +45,12 @@ mod scanner;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use credentials::get_restart_variable;
 pub use archiver::{
     Archiver, choose_segment_bytes, measure_hot_bytes, measure_id_bytes, reserve_space,
 };
 pub use backend::ArchiveBackend;
 pub use chunk_importer::ChunkImporter;
+pub use credentials::get_restart_variable;
 pub use file_system::ArchivedFileSystem;
 pub use mount_check::MountCheck;
 pub use object::ArchiveOwner;

@@ -158,6 +158,7 @@ fn credentials_follow_their_file_and_survive_an_invalid_one() {
     let (name, path) = pelham_archive::get_restart_variable().unwrap();
     let mut environment = Vec::from(server.build_environment("expired"));
     environment.push((name.into(), path.display().to_string()));
-    let restarted = RemoteBackend::open_with_file(&server.get_url(), environment, Some(file.path()));
+    let restarted =
+        RemoteBackend::open_with_file(&server.get_url(), environment, Some(file.path()));
     restarted.unwrap().read_object("key").unwrap();
 }

@@ -65,7 +65,7 @@ impl Fixture {
     }
 
     fn wait_for_log(&self, text: &str) {
-        let has_text = |line: &str| line.contains("stays in force") && line.contains(text);
+        let has_text = |line: &str| line.contains("access file is invalid") && line.contains(text);
         wait_until(text, || read_file(&self.cluster, "log").lines().any(has_text).then_some(()));
     }
 }
@@ -140,7 +140,7 @@ fn a_replaced_or_deleted_token_loses_its_streams() {
         .map(|x| test.open_stream(&format!("{as_old} {x}")));
     let mut reader_stream = test.open_stream(&as_reader);
 
-    write_secret(&test.cluster, "main", "short");
+    write_secret(&test.cluster, "main", &format!("{old}\nshort"));
     test.wait_for_log("at least 32 printable characters");
     let metrics = test.connector.get_path("/metrics").expect_text(200);
     assert!(metrics.contains("\npelham_connector_invalid_access_files 1\n"), "{metrics}");
@@ -159,6 +159,11 @@ fn a_replaced_or_deleted_token_loses_its_streams() {
     reader_stream.wait_until_closed();
     assert_eq!(test.fetch_status("/openapi.json", &as_reader), 401);
     assert_eq!(test.fetch_status("/openapi.json", &as_new), 200);
+
+    let new_stream = test.open_stream(&as_new);
+    write_secret(&test.cluster, "main", "");
+    new_stream.wait_until_closed();
+    assert_eq!(test.fetch_status("/openapi.json", &as_new), 401);
 }
 
 #[test]

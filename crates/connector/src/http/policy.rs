@@ -17,7 +17,7 @@ use super::{ServerError, TlsFiles, TokenFile, tls::TlsState, token::Token};
 /// A change counts once two successive polls find it, so that a file is not read while it is written.
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
 
-/// The last valid content of each file.
+/// What the files grant. An invalid file grants nothing new.
 pub(super) struct AccessPolicy {
     /// By the index of their file.
     tokens: Vec<Vec<Token>>,
@@ -106,7 +106,9 @@ impl PolicyLoader {
             let state = hash_content().map_err(|error: std::io::Error| error.kind());
             hasher.update(format!("{state:?}").as_bytes());
         }
-        hasher.finalize()
+        let is_expired =
+            self.policy.borrow().tls.as_ref().is_some_and(TlsState::is_identity_expired);
+        hasher.update(&[is_expired.into()]).finalize()
     }
 
     fn reload_files(&self) {
@@ -117,10 +119,10 @@ impl PolicyLoader {
             errors.extend(state.reload_files(files));
         }
         for (file, _) in self.token_files.iter().zip(&tokens).filter(|item| item.1.is_empty()) {
-            tracing::warn!("{} does not exist, so its token is revoked", file.path.display());
+            tracing::warn!("{} has no valid token, so it grants no access", file.path.display());
         }
         for error in &errors {
-            tracing::warn!("the previous content of a file stays in force: {error}");
+            tracing::warn!("an access file is invalid: {error}");
         }
         self.policy.send_replace(AccessPolicy::new(tokens, tls, errors.len()));
         tracing::info!(invalid_file_count = errors.len(), "loaded the tokens and certificates");
@@ -128,10 +130,11 @@ impl PolicyLoader {
 }
 
 /// Replaces the item of `tokens` for each valid one of `files`, and returns the others' errors.
-/// No token ends up in two items, because its scopes would be ambiguous.
+/// An invalid file keeps only those previous tokens that it still lists. No token ends up in two
+/// items, because its scopes would be ambiguous.
 fn reload_tokens(files: &[TokenFile], tokens: &mut [Vec<Token>]) -> Vec<ServerError> {
+    files.iter().zip(&mut *tokens).for_each(|(file, tokens)| file.retain_listed_tokens(tokens));
     let mut results = Vec::from_iter(files.iter().map(TokenFile::read_tokens));
-    // Refusing one file restores its previous tokens, which another file may repeat in turn.
     while let Some(index) = find_repeating_file(&results, tokens) {
         results[index] = Err(ServerError::RepeatedToken(files[index].path.clone()));
     }
@@ -158,6 +161,8 @@ fn find_repeating_file(
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use pelham_config::{PRIVATE_MODE, write_atomically};
 
     use super::*;
@@ -170,14 +175,14 @@ mod tests {
             scopes: name.parse().unwrap(),
         });
         let mut tokens = vec![Vec::new(); 3];
-        // Each letter is one file's token, and `-` is an invalid one.
+        // Each letter is one file's token, and `-` is an invalid one or none.
         for (contents, expected, expected_error_count) in [
             ("abc", "abc", 0),
             ("cbd", "cbd", 0),
-            ("dbd", "cbd", 1),
+            ("dbd", "-bd", 1),
             ("bcd", "bcd", 0),
-            ("-bc", "bcd", 3),
-            ("-ce", "bce", 1),
+            ("-bc", "-bc", 1),
+            ("eec", "e-c", 1),
         ] {
             for (file, letter) in files.iter().zip(contents.bytes()) {
                 let length = if letter == b'-' { 1 } else { 32 };
@@ -188,8 +193,36 @@ mod tests {
                 expected_error_count,
                 "{contents}"
             );
-            let hashes = expected.bytes().map(|letter| blake3::hash(&[letter; 32]));
-            assert!(tokens.iter().flatten().map(|token| token.hash).eq(hashes), "{contents}");
+            for (tokens, letter) in tokens.iter().zip(expected.bytes()) {
+                let hash = (letter != b'-').then(|| blake3::hash(&[letter; 32]));
+                assert!(tokens.iter().map(|token| token.hash).eq(hash), "{contents}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_token_is_revoked_once_its_file_no_longer_lists_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("token");
+        let files = [TokenFile { path: path.clone(), scopes: "submit".parse().unwrap() }];
+        let [old, new] = ["a", "b"].map(|letter| letter.repeat(32));
+        for (content, mode, is_kept, expected_error_count) in [
+            (String::new(), PRIVATE_MODE, false, 0),
+            (" \n\n".into(), PRIVATE_MODE, false, 0),
+            ("revoked".into(), PRIVATE_MODE, false, 1),
+            (format!("# {old}"), PRIVATE_MODE, false, 1),
+            (new.clone(), 0o644, false, 1),
+            (format!("{old}\n{new}"), 0o644, true, 1),
+            (format!("{old}\n{new}\nshort"), PRIVATE_MODE, true, 1),
+        ] {
+            let mut tokens = [Vec::new()];
+            write_atomically(&path, old.as_bytes(), PRIVATE_MODE).unwrap();
+            assert!(reload_tokens(&files, &mut tokens).is_empty());
+            fs::write(&path, &content).unwrap();
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            assert_eq!(reload_tokens(&files, &mut tokens).len(), expected_error_count, "{content}");
+            let expected = is_kept.then(|| blake3::hash(old.as_bytes()));
+            assert!(tokens[0].iter().map(|token| token.hash).eq(expected), "{content}");
         }
     }
 }

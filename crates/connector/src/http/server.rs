@@ -295,8 +295,10 @@ async fn serve_until_revoked(
     serve: impl Future<Output = io::Result<()>>,
 ) -> io::Result<()> {
     tokio::select! {
-        result = serve => result,
+        // A request that waited behind a slow handshake must not precede the check of a newer policy.
+        biased;
         () = caller.wait_until_revoked() => Ok(()),
+        result = serve => result,
     }
 }
 

@@ -1,7 +1,13 @@
 //! The server's certificate, and the authorities of its callers' certificates.
 
+mod client_verifier;
+#[cfg(test)]
+mod tests;
+
 use std::{
     fmt::Display,
+    fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -10,16 +16,15 @@ use pelham_config::read_private_file;
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
-        RootCertStore, ServerConfig,
+        ServerConfig,
         crypto::aws_lc_rs::default_provider,
-        pki_types::{
-            CertificateDer, CertificateRevocationListDer, PrivateKeyDer, UnixTime, pem::PemObject,
-        },
-        server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+        pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+        server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
         sign::{CertifiedKey, SingleCertAndKey},
     },
 };
 
+use self::client_verifier::{ClientVerifier, is_expired};
 use super::ServerError;
 
 /// PEM files.
@@ -39,10 +44,8 @@ pub struct TlsFiles {
 #[derive(Clone)]
 pub(super) struct TlsState {
     identity: Arc<CertifiedKey>,
-    roots: Option<Arc<RootCertStore>>,
-    revocation_lists: Vec<CertificateRevocationListDer<'static>>,
-    /// `None` without `roots`.
-    verifier: Option<Arc<dyn ClientCertVerifier>>,
+    /// `None` without [`TlsFiles::client_ca_file`].
+    verifier: Option<Arc<ClientVerifier>>,
 }
 
 impl TlsFiles {
@@ -53,6 +56,9 @@ impl TlsFiles {
 
     fn read_identity(&self) -> Result<Arc<CertifiedKey>, ServerError> {
         let chain = read_pem_objects(&self.certificate_file)?;
+        if is_expired(&chain[0], UnixTime::now()) {
+            return Err(build_error(&self.certificate_file, "its certificate has expired"));
+        }
         let key = PrivateKeyDer::from_pem_slice(&read_private_file(&self.key_file)?)
             .map_err(|_| build_error(&self.key_file, "it holds no PEM private key"))?;
         let identity = CertifiedKey::from_der(chain, key, &default_provider());
@@ -63,8 +69,8 @@ impl TlsFiles {
 impl TlsState {
     pub fn load(files: &TlsFiles) -> Result<Self, ServerError> {
         let identity = files.read_identity()?;
-        let mut state = Self { identity, roots: None, revocation_lists: vec![], verifier: None };
-        state.reload_roots(files)?;
+        let mut state = Self { identity, verifier: None };
+        state.reload_authorities(files)?;
         state.reload_revocation_lists(files)?;
         Ok(state)
     }
@@ -74,55 +80,55 @@ impl TlsState {
     pub fn reload_files(&mut self, files: &TlsFiles) -> Vec<ServerError> {
         let results = [
             files.read_identity().map(|identity| self.identity = identity),
-            self.reload_roots(files),
+            self.reload_authorities(files),
             self.reload_revocation_lists(files),
         ];
         results.into_iter().filter_map(Result::err).collect()
     }
 
-    fn reload_roots(&mut self, files: &TlsFiles) -> Result<(), ServerError> {
+    /// An empty or deleted file is an error, but also removes all authorities.
+    fn reload_authorities(&mut self, files: &TlsFiles) -> Result<(), ServerError> {
         let Some(path) = &files.client_ca_file else { return Ok(()) };
-        let mut roots = RootCertStore::empty();
-        for certificate in read_pem_objects(path)? {
-            roots.add(certificate).map_err(|error| build_error(path, error))?;
-        }
-        self.replace_verifier(path, Arc::new(roots), self.revocation_lists.clone())
+        let previous = self.verifier.get_or_insert_default();
+        let (certificates, result) = match read_pem_objects(path) {
+            Ok(certificates) => (certificates, Ok(())),
+            Err(error) if lacks_certificates(path) => (Vec::new(), Err(error)),
+            Err(error) => return Err(error),
+        };
+        *previous =
+            previous.with_authorities(certificates).map_err(|x| build_error(path, x))?.into();
+        result
     }
 
     fn reload_revocation_lists(&mut self, files: &TlsFiles) -> Result<(), ServerError> {
-        let (Some(path), Some(roots)) = (&files.client_crl_file, &self.roots) else {
+        let (Some(path), Some(verifier)) = (&files.client_crl_file, &mut self.verifier) else {
             return Ok(());
         };
-        self.replace_verifier(path, roots.clone(), read_pem_objects(path)?)
-    }
-
-    fn replace_verifier(
-        &mut self,
-        changed_path: &Path,
-        roots: Arc<RootCertStore>,
-        revocation_lists: Vec<CertificateRevocationListDer<'static>>,
-    ) -> Result<(), ServerError> {
-        // A health check has no certificate, so its absence is refused for each request instead.
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), default_provider().into())
-                .with_crls(revocation_lists.clone())
-                .allow_unauthenticated()
-                .build()
-                .map_err(|error| build_error(changed_path, error))?;
-        (self.roots, self.revocation_lists, self.verifier) =
-            (Some(roots), revocation_lists, Some(verifier));
+        let result = verifier.with_revocation_lists(read_pem_objects(path)?);
+        *verifier = result.map_err(|error| build_error(path, error))?.into();
         Ok(())
     }
 
-    /// The result has an empty session cache, so no session that predates a revocation is resumed.
+    pub fn is_identity_expired(&self) -> bool {
+        self.identity.cert.first().is_some_and(|leaf| is_expired(leaf, UnixTime::now()))
+    }
+
     pub fn build_acceptor(&self) -> TlsAcceptor {
-        let verifier = self.verifier.clone().unwrap_or_else(WebPkiClientVerifier::no_client_auth);
+        let verifier = match &self.verifier {
+            Some(verifier) => verifier.clone(),
+            None => WebPkiClientVerifier::no_client_auth(),
+        };
         let mut config = ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
             .expect("the default provider supports the default versions")
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(SingleCertAndKey::from(self.identity.clone())));
         config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
+        // A resumed handshake verifies no certificate, and would renew its tickets for ever.
+        if self.requires_certificate() {
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
+        }
         Arc::new(config).into()
     }
 
@@ -148,6 +154,14 @@ fn read_pem_objects<T: PemObject>(path: &Path) -> Result<Vec<T>, ServerError> {
     match objects.is_empty() {
         true => Err(build_error(path, "it holds no PEM object of the expected type")),
         false => Ok(objects),
+    }
+}
+
+/// Returns whether `path` is deleted, or is readable and has not even the start of a certificate.
+fn lacks_certificates(path: &Path) -> bool {
+    match fs::read(path) {
+        Ok(content) => CertificateDer::pem_slice_iter(&content).next().is_none(),
+        Err(error) => error.kind() == ErrorKind::NotFound,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The files of bearer tokens.
 
 use std::{
+    fs,
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
     sync::Arc,
@@ -11,6 +12,9 @@ use pelham_config::{ConfigError, create_directories, read_private_file, sync_dir
 use super::{Scopes, ServerError};
 
 const MIN_TOKEN_LENGTH: usize = 32;
+/// The errors that show that a token file was deleted, or replaced by something unreadable.
+const UNUSABLE_FILE_ERRORS: [ErrorKind; 3] =
+    [ErrorKind::NotFound, ErrorKind::PermissionDenied, ErrorKind::IsADirectory];
 
 /// A file with one token on each line. It is generated if it does not exist at the start.
 #[derive(Clone, Debug)]
@@ -40,7 +44,7 @@ impl TokenFile {
             .map_err(|cause| ConfigError::Write { path: self.path.clone(), cause })
     }
 
-    /// Returns no token if the file does not exist.
+    /// Returns no token if the file is empty or does not exist.
     pub(super) fn read_tokens(&self) -> Result<Vec<Token>, ServerError> {
         let content = match read_private_file(&self.path) {
             Err(ConfigError::Read { cause, .. }) if cause.kind() == ErrorKind::NotFound => {
@@ -49,8 +53,7 @@ impl TokenFile {
             result => result?,
         };
         let name: Arc<str> = self.path.file_name().unwrap_or_default().to_string_lossy().into();
-        let parse_token = |line: &[u8]| {
-            let text = line.trim_ascii();
+        let parse_token = |text: &[u8]| {
             (text.len() >= MIN_TOKEN_LENGTH && text.iter().all(u8::is_ascii_graphic))
                 .then(|| Token {
                     hash: blake3::hash(text),
@@ -59,8 +62,24 @@ impl TokenFile {
                 })
                 .ok_or_else(|| ServerError::WeakToken(self.path.clone()))
         };
-        content.trim_ascii().split(|byte| *byte == b'\n').map(parse_token).collect()
+        iter_lines(&content).map(parse_token).collect()
     }
+
+    /// Removes each of `tokens` that is not a line of the file, whether or not the file is valid.
+    pub(super) fn retain_listed_tokens(&self, tokens: &mut Vec<Token>) {
+        let content = match fs::read(&self.path) {
+            Ok(content) => content,
+            // A lack of descriptors or an I/O error says nothing about the content.
+            Err(error) if !UNUSABLE_FILE_ERRORS.contains(&error.kind()) => return,
+            Err(_) => Vec::new(),
+        };
+        tokens.retain(|token| iter_lines(&content).any(|line| blake3::hash(line) == token.hash));
+    }
+}
+
+/// Iterates over the trimmed lines of `content` that are not blank.
+fn iter_lines(content: &[u8]) -> impl Iterator<Item = &[u8]> {
+    content.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.is_empty())
 }
 
 /// Returns the hash of the token in the value of an `Authorization` header.
@@ -85,7 +104,7 @@ fn create_token_file(path: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::{fs, os::unix::fs::PermissionsExt};
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
 
@@ -129,7 +148,7 @@ mod tests {
             assert!(!matches_header(&token, &header));
         }
 
-        fs::write(&path, "\n").unwrap();
+        fs::write(&path, "short\n").unwrap();
         assert!(matches!(load_token_file(&path), Err(ServerError::WeakToken(_))));
     }
 }
