@@ -19,7 +19,8 @@ pub struct RepairStatus {
     /// Whether this validator has caught up, and has every height and chunk that a lost disk, a
     /// damaged file or a lost archive object may have held.
     pub is_repaired: bool,
-    /// Whether it is repaired and reaches its archive, so that its chunks count toward the margin.
+    /// Whether it is repaired, reaches its archive and reports no lost segment, so that its chunks
+    /// count toward the margin.
     pub is_complete: bool,
     /// The number of batches that it must still repair, or `None` until it has counted them.
     pub lost_batch_count: Option<u64>,
@@ -69,6 +70,7 @@ impl SyncService {
         RepairStatus {
             is_repaired,
             is_complete: is_repaired
+                && self.store.archive.count_lost_segments() == 0
                 && !self.store.archive.is_unreachable()
                 && !self.store.is_scan_failing(),
             lost_batch_count,

@@ -117,6 +117,8 @@ impl SharedStatus {
         let status = snapshot.as_ref().map_or(&initial_status, |snapshot| &snapshot.status);
         let (store, gateway) = self.services.get().map(|(store, gateway)| (store, gateway)).unzip();
         let progress = store.map(|store| store.get_execution_progress()).unwrap_or_default();
+        // Read first, so that the other fields reflect each loss that it counts.
+        let lost_segment_count = self.count_lost_segments();
         let repair_status = self.get_repair_status();
         let unready_reason = self.check_readiness().err();
         Report {
@@ -165,7 +167,7 @@ impl SharedStatus {
             disk_loss_margin: self.compute_disk_loss_margin(snapshot.as_deref(), repair_status),
             written_bytes: self.file_system.get_written_bytes(),
             fsync_latency: *self.fsync_latency.lock(),
-            storage: self.storage.lock().clone().merge_findings(self.count_lost_segments()),
+            storage: self.storage.lock().clone().merge_findings(lost_segment_count),
             malformed_frame_count: self.malformed_messages.get_count(),
             connected_peer_count: status.links.len(),
             counters: status.counters,

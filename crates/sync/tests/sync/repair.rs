@@ -63,6 +63,18 @@ async fn a_replaced_disk_is_incomplete_until_it_is_repaired() {
 }
 
 #[tokio::test]
+async fn a_validator_is_incomplete_while_it_reports_a_lost_segment() {
+    let cluster = Cluster::start(&build_chain(6, 2), &[]).await;
+    let node = &cluster.nodes[0];
+    node.sync.set_first_signing_round(Some(1));
+    for (lost_segment_count, expected) in [(0, true), (1, false), (0, true)] {
+        node.store.archive.set_lost_segment_count(lost_segment_count);
+        let is_complete = node.sync.get_repair_status().is_complete;
+        assert_eq!(is_complete, expected, "{lost_segment_count} lost segments");
+    }
+}
+
+#[tokio::test]
 async fn unrecoverable_batches_stop_counting_as_lost_once_every_possible_holder_has_answered() {
     let chain = build_chain(6, 2);
     let cluster = Cluster::start(&chain, &[1, 2, 3, 4, 5].map(ValidatorIndex)).await;
