@@ -84,8 +84,10 @@ pub(super) async fn run_bundler(
             }
         }
         // Without a reading, only transfers that never pay still have a timeout.
-        for (transfer, _) in items.iter_mut().flat_map(|item| item.iter_mut()) {
-            transfer.start_timeout(times.network_ms.unwrap_or(times.earliest_ms));
+        let (now, now_ms) = (Instant::now(), times.network_ms.unwrap_or(times.earliest_ms));
+        for (transfer, caller) in items.iter_mut().flat_map(|item| item.iter_mut()) {
+            let age_ms = now.duration_since(caller.admitted_at).as_millis() as u64;
+            transfer.start_timeout(now_ms.saturating_sub(age_ms));
         }
         if clock_read.is_none()
             && let Some(deadline) = deferred.iter().map(Item::get_deadline).min()

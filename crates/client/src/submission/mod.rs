@@ -70,6 +70,8 @@ pub(crate) enum Responder {
 /// A caller that waits for a transfer's result. Dropping it delivers `fallback`, or `Unknown`.
 struct Caller {
     responder: Option<Responder>,
+    /// The time at which the client admitted the transfer, from which its timeout counts.
+    admitted_at: Instant,
     /// The time at which `receipt_timeout` ends.
     deadline: Instant,
     fallback: Option<Box<TransferResult>>,
@@ -116,7 +118,8 @@ impl SharedState {
 
 impl Caller {
     fn new(responder: Responder, deadline: Instant) -> Self {
-        Self { responder: Some(responder), deadline, fallback: None, slot: None }
+        let admitted_at = Instant::now();
+        Self { responder: Some(responder), admitted_at, deadline, fallback: None, slot: None }
     }
 
     /// Delivers `result`, unless the caller already has one.
@@ -134,7 +137,13 @@ impl Caller {
     /// Moves the duty to answer into the returned caller.
     fn take_caller(&mut self) -> Self {
         let (responder, slot) = (self.responder.take(), self.slot.take());
-        Self { responder, deadline: self.deadline, fallback: None, slot }
+        Self {
+            responder,
+            admitted_at: self.admitted_at,
+            deadline: self.deadline,
+            fallback: None,
+            slot,
+        }
     }
 
     fn is_waiting(&self) -> bool {

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::UNIX_EPOCH,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use pelham_client::{Cursor, Mode, Transfer, get_unix_time_ms};
@@ -188,4 +188,23 @@ async fn slow_local_clock_and_slow_first_validator_do_not_hide_a_passed_deadline
     });
     let transfer = build_payment(Some(get_unix_time_ms() + 15_000), Mode::Immediate, 1);
     assert!(capture_bundle(&fixture, transfer).await.is_expired_at(0));
+}
+
+#[tokio::test]
+async fn wait_for_the_validators_clocks_does_not_lengthen_a_timeout() {
+    const DELAY: Duration = Duration::from_secs(1);
+    // Each request for a clock is answered late, with the time of the answer.
+    let fixture = start_with_clock_offset(true, DELAY.as_millis() as i64).await;
+    fixture.gateway.set_message_filter(Arc::new(|message| {
+        Some(if matches!(message, ServerMessage::Clock { .. }) { DELAY } else { Duration::ZERO })
+    }));
+    let client = fixture.create_client(AccountId(2));
+    let _pending = client.submit(build_payment(None, Mode::TwoPhase, 5000)).await.unwrap();
+    let max_deadline_ms = get_unix_time_ms() + 5000 + DELAY.as_millis() as u64 / 2;
+    wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
+    let kind = fixture.sink.bundles.lock().last().unwrap().bundle.instructions[0].kind;
+    assert!(
+        matches!(kind, Kind::Reservation { deadline_ms } if deadline_ms < max_deadline_ms),
+        "{kind:?}"
+    );
 }
