@@ -8,4 +8,4 @@
 
 **Fix.** `Period::apply_cutovers` starts a date with its business day. It keeps midnight if the cut-over is later, because banks that state the calendar date would otherwise lose those hours. `check_values` also accepts the business date.
 
-**Test.** `a_stated_date_starts_with_its_business_day` in `crates/iso20022/tests/iso20022/routing.rs`.
+**Tests.** `a_stated_date_starts_with_its_business_day` in `crates/iso20022/tests/iso20022/routing.rs`, and `the_reported_business_date_names_its_payment` in `crates/payments/tests/payments/business_dates.rs`.

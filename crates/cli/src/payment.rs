@@ -9,7 +9,7 @@ use anyhow::ensure;
 use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::pacs002::LOST_KEY_DETAIL;
 use pelham_payments::{
-    Priority, SettlementMode, Submission, Terms, find_earlier_results,
+    Priority, SettlementMode, Submission, Terms, compare_other_forms, find_earlier_result,
     settlement::{RECORD_CONFLICT, get_result_name, has_outcome, is_already_settled, is_delivered},
 };
 use pelham_types::{
@@ -166,28 +166,31 @@ impl PaymentArguments {
         session: &Session,
         transfer: Transfer,
         terms: Terms,
+        list_forms: impl FnOnce() -> Vec<Transfer>,
     ) -> anyhow::Result<Exit> {
         let reporter = self.create_reporter(session, transfer.id);
         let reference = transfer.get_reference().map(str::to_owned);
         let submission = session.create_settler()?.begin_submission().with_terms(terms);
         let result = settle_transfer(&submission, transfer).await;
+        let result = compare_other_forms(&submission, result, list_forms).await;
         reporter.report_payment(&result, reference.as_deref())
     }
 
-    /// Prints the outcome of `transfer`, which the checks refuse, if an earlier command has sent it.
+    /// Prints the outcome of the transfer with `forms`, which the checks refuse, if an earlier command has sent it.
     pub async fn report_retry(
         &self,
         session: &Session,
-        transfer: Option<Transfer>,
+        forms: &[Transfer],
         terms: Terms,
     ) -> anyhow::Result<Option<Exit>> {
-        let Some(transfer) = transfer.filter(|_| session.require_configuration().is_ok()) else {
+        let Some(transfer) = forms.first().filter(|_| session.require_configuration().is_ok())
+        else {
             return Ok(None);
         };
         let submission = session.create_settler()?.begin_submission().with_terms(terms);
-        let results = find_earlier_results(&submission, std::slice::from_ref(&transfer)).await;
+        let result = find_earlier_result(&submission, forms).await;
         let reporter = self.create_reporter(session, transfer.id);
-        results.map(|x| reporter.report_payment(&x[0], transfer.get_reference())).transpose()
+        result.map(|x| reporter.report_payment(&x, transfer.get_reference())).transpose()
     }
 
     /// Returns the reporter for `id`, which saves the receipt in the `--receipt` file.
@@ -244,7 +247,7 @@ impl Reporter<'_> {
         id_argument: Option<String>,
     ) -> anyhow::Result<Exit> {
         let (configuration, output, id) =
-            (self.session.get_configuration(), self.session.output, self.id);
+            (&*self.session.client.get_configuration(), self.session.output, self.id);
         match result {
             TransferResult::Certified(entry) | TransferResult::Open(entry) => {
                 let saved =

@@ -6,10 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use pelham_client::{Client, ClientOptions, KeyLoader, ReadError, ReadOptions};
 use pelham_config::{ClientConfig, CsvConfig, load_network, load_secret};
-use pelham_payments::{HeightTracker, Settler};
+use pelham_iso20022::Routing;
+use pelham_payments::{HeightTracker, Settler, message::get_routing};
 use pelham_signer::{Signer, TokenError};
 use pelham_types::{
     AccountId, CertifiedConfiguration, ClientKeys, Configuration, Currency, CurrencyCode, Height,
@@ -253,6 +254,15 @@ impl ClientFiles {
 impl Session {
     pub fn get_configuration(&self) -> &Configuration {
         &self.configuration
+    }
+
+    /// Returns the members, and the indirect participants at the network's time.
+    pub async fn read_routing(&self) -> anyhow::Result<Routing<'_>> {
+        if !self.configuration.directory.is_empty() && self.outage.is_none() {
+            let time_ms = self.client.read_network_time_ms().await.map_err(convert_read_error);
+            time_ms.context("nothing was sent, because the network's business date is unknown")?;
+        }
+        Ok(get_routing(&self.client, &self.configuration))
     }
 
     /// Fails with [`Exit::Unknown`] if the session has no certified configuration.

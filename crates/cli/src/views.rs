@@ -60,7 +60,7 @@ impl TransferView {
             payload_length: instruction.payload_length,
             payload_hash: instruction.payload_hash,
             operation: None,
-            details: EntryDetails::new(configuration, entry, header.time_ms),
+            details: EntryDetails::new(configuration, entry, header),
             parties: match role {
                 Role::Key | Role::Close | Role::Marker | Role::Control | Role::Report => {
                     format!("of {from}")

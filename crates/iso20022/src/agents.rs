@@ -5,7 +5,7 @@
 
 mod debtors;
 
-use std::{fmt, ops::RangeInclusive};
+use std::{collections::BTreeSet, fmt, ops::RangeInclusive};
 
 use pelham_types::{
     AccountId, Configuration, DirectoryEntry,
@@ -64,6 +64,8 @@ const UNASSIGNED_COUNTRY: &str = "ZZ";
 pub struct Routing<'a> {
     /// The network's configuration.
     pub configuration: &'a Configuration,
+    /// The Unix time whose business date applies.
+    pub time_ms: u64,
     /// Without it, only members count.
     pub(crate) business_date: Option<u32>,
 }
@@ -73,7 +75,24 @@ impl<'a> Routing<'a> {
     pub fn new(configuration: &'a Configuration, now_ms: u64) -> Self {
         let has_directory = !configuration.directory.is_empty();
         let business_date = has_directory.then(|| configuration.get_business_date(now_ms));
-        Self { configuration, business_date }
+        Self { configuration, time_ms: now_ms, business_date }
+    }
+
+    /// Returns the Unix time at which the business date has opened, or 0 if the directory is empty.
+    pub fn get_start_ms(self) -> u64 {
+        let previous_date = self.business_date.and_then(|date| date.checked_sub(1));
+        previous_date.map_or(0, |date| self.configuration.get_day_end_ms(date))
+    }
+
+    /// Lists the routing of each earlier business date on which one of `periods` starts or ends.
+    pub(crate) fn list_former_routings(
+        self,
+        periods: impl Iterator<Item = &'a DirectoryEntry>,
+    ) -> Vec<Self> {
+        let dates = periods.flat_map(|entry| [Some(entry.first_date), entry.last_date]);
+        let dates =
+            BTreeSet::from_iter(dates.filter(|date| date.is_some() && *date < self.business_date));
+        dates.into_iter().map(|business_date| Self { business_date, ..self }).collect()
     }
 
     pub(crate) fn find_entry(self, identifier: &str) -> Option<&'a DirectoryEntry> {
@@ -84,7 +103,7 @@ impl<'a> Routing<'a> {
 /// Ignores the directory.
 impl<'a> From<&'a Configuration> for Routing<'a> {
     fn from(configuration: &'a Configuration) -> Self {
-        Self { configuration, business_date: None }
+        Self { configuration, time_ms: 0, business_date: None }
     }
 }
 
@@ -296,6 +315,20 @@ impl Agents {
             .filter(move |entry| entry.member == signer)
     }
 
+    /// Iterates over the directory's entries for any of these banks, on any date.
+    pub fn iter_periods<'a>(
+        &self,
+        configuration: &'a Configuration,
+    ) -> impl Iterator<Item = &'a DirectoryEntry> {
+        let agents = self
+            .senders
+            .iter()
+            .chain(&self.receivers)
+            .chain(&self.chain)
+            .chain(&self.previous_agents);
+        agents.flat_map(|agent| agent.iter_periods(configuration))
+    }
+
     /// Returns the agent after the signer. A signer that is not in the chain follows `DbtrAgt`, and
     /// one that is only at its end is its own creditor.
     fn find_next_agent(
@@ -402,7 +435,23 @@ impl Institution {
         signer_system: Option<&str>,
     ) -> Result<Option<AccountId>, Rejection> {
         let member = self.find_direct_member(routing.configuration, signer, signer_system)?;
-        Ok(member.or_else(|| Some(self.find_in_directory(routing)?.member)))
+        let entry = self.find_in_directory(routing);
+        let entry = entry.filter(|entry| member.is_none_or(|x| routing.precedes_account(entry, x)));
+        Ok(entry.map(|entry| entry.member).or(member))
+    }
+
+    /// Iterates over the directory's entries for any identifier of this bank, on any date.
+    pub fn iter_periods<'a>(
+        &self,
+        configuration: &'a Configuration,
+    ) -> impl Iterator<Item = &'a DirectoryEntry> {
+        let system_and_id = self.clearing_system.as_ref().zip(self.clearing_id.as_ref());
+        let qualified = system_and_id
+            .map(|(system, id)| configuration.directory.iter_periods(&format!("{system}/{id}")));
+        let identifiers = self.bic.iter().chain(&self.clearing_id);
+        identifiers
+            .flat_map(|x| configuration.directory.iter_periods(x))
+            .chain(qualified.into_iter().flatten())
     }
 
     /// A BIC decides, as it does among the members.

@@ -223,13 +223,13 @@ pub fn write_statement<I: Iterator<Item = Result<Booking>>>(
     write_document(output, document_type, scope, &hash[..8], read_currency)
 }
 
-/// Writes the camt.054 that tells `member` of one settled entry.
+/// Writes the camt.054 that tells `member` of one settled entry in `currency`. `configuration` names the banks.
 pub fn write_notification(
     output: impl Write,
     (configuration, member): (&Configuration, AccountId),
+    currency: Currency,
     booking: &Booking,
 ) -> Result<()> {
-    let currency = configuration.find_display_currency(booking.entry.instruction.currency);
     let id = format!("{member}-{}", format_ledger_reference(booking.location));
     let [type_name, body_name, section_name, ..] = DocumentType::Notification.list_names();
     let mut xml = XmlWriter::start_document(output, type_name)?;

@@ -46,20 +46,29 @@ impl<'a> Parties<'a> {
         Ok(Self { creditor, indirect_debtor, identifiers })
     }
 
-    /// Returns the parties of an earlier payment with these names, whatever the directory has now. Each
-    /// name that is no member's is an indirect participant's. They serve only to compare that payment.
-    pub fn parse_retry(
+    /// Lists the parties that an earlier payment of `signer` with these names may have, whatever the directory has
+    /// now: each name may have been a member's or an indirect participant's. The first has the most members.
+    /// They serve only to compare that payment.
+    pub fn list_retry_forms(
         configuration: &Configuration,
+        signer: AccountId,
         debtor: Option<&str>,
         creditor: &str,
-    ) -> Self {
-        let names = [("debtor", debtor), ("creditor", Some(creditor))].into_iter();
-        let identifiers = names.filter_map(|(role, text)| {
-            let text = text.filter(|text| parse_member(configuration, text).is_err())?;
-            Some((role, text.trim().to_ascii_uppercase()))
+    ) -> Vec<Self> {
+        let build_identifier = |role, text: &str| (role, text.trim().to_ascii_uppercase());
+        let is_signer = debtor.is_none_or(|text| parse_member(configuration, text) == Ok(signer));
+        let debtors = is_signer.then_some(None).into_iter();
+        let debtors = debtors.chain(debtor.map(|text| Some(build_identifier("debtor", text))));
+        let members =
+            parse_member(configuration, creditor).map(|member| (member, None)).into_iter();
+        let creditors = members.chain([(OPERATOR, Some(build_identifier("creditor", creditor)))]);
+        let forms = creditors.flat_map(|(creditor, identifier)| {
+            debtors.clone().map(move |debtor| {
+                let identifiers = debtor.into_iter().chain(identifier.clone()).collect();
+                Self { creditor, indirect_debtor: None, identifiers }
+            })
         });
-        let creditor = parse_member(configuration, creditor).unwrap_or(OPERATOR);
-        Self { creditor, indirect_debtor: None, identifiers: identifiers.collect() }
+        forms.collect()
     }
 
     /// Returns whether the creditor is paid on behalf of an indirect participant.

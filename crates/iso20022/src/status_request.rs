@@ -1,5 +1,7 @@
 //! A pacs.028, which is answered from the ledger and sent to nobody.
 
+use std::collections::BTreeSet;
+
 use pelham_types::{AccountId, Configuration, Entry, TransferId};
 
 use crate::{
@@ -26,7 +28,7 @@ pub struct StatusRequest {
 }
 
 /// The request for one payment's or return's status.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct StatusQuery {
     /// `StsReqId`.
     pub id: Option<String>,
@@ -106,6 +108,22 @@ impl StatusQuery {
             && !has_other_return_id
             && remainder.check_references(payment).is_ok()
             && self.subject.has_amount(configuration, &instruction)
+    }
+
+    /// Returns the other results that [`Self::resolve_parties`] has had on earlier business dates.
+    pub fn list_former_parties(
+        &self,
+        routing: Routing,
+        signer: AccountId,
+    ) -> Vec<(AccountId, Option<AccountId>)> {
+        let originals = self.original_agents.iter().flatten();
+        let periods = (originals.flat_map(|agent| agent.iter_periods(routing.configuration)))
+            .chain(self.agents.iter_periods(routing.configuration));
+        let routings = routing.list_former_routings(periods).into_iter();
+        let mut parties =
+            BTreeSet::from_iter(routings.filter_map(|x| self.resolve_parties(x, signer).ok()));
+        parties.retain(|x| Ok(*x) != self.resolve_parties(routing, signer));
+        Vec::from_iter(parties)
     }
 
     /// Checks that `signer` sends the request. Returns the payment's debtor, and the other party

@@ -1,6 +1,6 @@
 //! One `CdtTrfTxInf` or `TxInf`, and its translation into a payment.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use pelham_crypto::{Digest, hash_value};
 use pelham_types::{AccountId, Configuration, ReferenceHashes, TransferId};
@@ -205,6 +205,24 @@ impl Transaction {
     ) -> Result<(), Rejection> {
         (self.agents.iter().flat_map(|agents| agents.iter_indirect_debtors(routing, signer)))
             .try_for_each(|entry| check_participant_limit(entry, currency, amount))
+    }
+
+    /// Returns the Unix time from which `routing` applies to the transaction, or 0 if it names no bank of the directory.
+    pub fn get_routing_start_ms(&self, routing: Routing) -> u64 {
+        let agents = self.agents.iter().filter(|_| routing.business_date.is_some());
+        let mut periods = agents.flat_map(|agents| agents.iter_periods(routing.configuration));
+        periods.next().map_or(0, |_| routing.get_start_ms())
+    }
+
+    /// Returns the members other than today's creditor that a return's agents have named on earlier dates.
+    pub fn list_former_creditors(&self, routing: Routing, signer: AccountId) -> Vec<AccountId> {
+        let (true, Ok(agents)) = (self.is_return(), &self.agents) else { return Vec::new() };
+        let routings = routing.list_former_routings(agents.iter_periods(routing.configuration));
+        let creditors =
+            routings.into_iter().filter_map(|x| agents.resolve_creditor(x, signer).ok());
+        let mut creditors = BTreeSet::from_iter(creditors);
+        creditors.retain(|x| *x != signer && Ok(*x) != agents.resolve_creditor(routing, signer));
+        Vec::from_iter(creditors)
     }
 
     /// Lets the transaction start with the business day that has its stated date, if that opens before midnight.

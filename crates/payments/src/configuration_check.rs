@@ -8,13 +8,18 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use pelham_client::{Transfer, get_unix_time_ms};
 use pelham_iso20022::{
     Reason, References, Rejection, Request,
     pacs002::{Status, StatusReport, TransactionStatus},
 };
 use pelham_types::Configuration;
 
-use crate::{Settler, Submission, legacy, message::PreparedMessage, submission::retry_timeouts};
+use crate::{
+    Ledger, Settler, Submission, Unavailable, legacy,
+    message::{PreparedMessage, get_routing},
+    submission::retry_timeouts,
+};
 
 /// Input is accepted under a configuration that was the newest at most this long ago. It is refused
 /// only under one that was the newest after the input arrived.
@@ -64,7 +69,8 @@ impl Settler {
 
 impl Submission {
     /// Confirms `checked`, the result of `check` for `configuration`, or repeats `check` for a newer
-    /// one. If none is certified before the deadline, returns `checked` and aborts the submission.
+    /// one, or for the network's business date. If either is unknown at the deadline, returns `checked` and
+    /// aborts the submission. `check` must route by [`get_routing`].
     pub async fn confirm_check<T>(
         &self,
         (mut configuration, mut checked): (Arc<Configuration>, T),
@@ -74,11 +80,11 @@ impl Submission {
         let mut is_refused = has_refusal(&checked);
         loop {
             let max_age = if is_refused { Duration::ZERO } else { MAX_CONFIGURATION_AGE };
-            let Some(recent) = Box::pin(self.wait_for_configuration(max_age)).await else {
+            let Some(recent) = Box::pin(self.wait_for_routing(max_age)).await else {
                 self.abort_submission();
                 return checked;
             };
-            if recent.height == configuration.height {
+            if recent.height == configuration.height && self.has_local_date(&recent) {
                 return checked;
             }
             (checked, configuration) = (check(&recent), recent);
@@ -103,7 +109,8 @@ impl Submission {
         let read =
             || self.get_client().fetch_recent_configuration(MAX_CONFIGURATION_AGE).now_or_never();
         let is_confirmed = !message.may_have_refusal()
-            && read().is_some_and(|recent| recent.is_ok_and(|x| x.height == configuration.height));
+            && read().is_some_and(|recent| recent.is_ok_and(|x| x.height == configuration.height))
+            && self.has_local_date(&configuration);
         self.get_directories().record_configuration(&configuration);
         if !is_confirmed {
             let checked = (configuration, std::mem::take(message));
@@ -114,6 +121,7 @@ impl Submission {
             directories.record_configuration(&self.get_client().get_configuration());
             message.apply_former_directories(
                 &directories.list_configurations(),
+                get_routing(self.get_client(), &self.get_configuration()).time_ms,
                 self.get_client().get_member(),
             );
         }
@@ -140,6 +148,40 @@ impl Submission {
             }
         }
         report
+    }
+
+    /// Returns whether the local clock at the start of this submission had the network's current business date, or
+    /// no date matters. [`get_routing`] was then right, whether or not it knew the network's time.
+    fn has_local_date(&self, configuration: &Configuration) -> bool {
+        let get_start_ms = || get_unix_time_ms().saturating_sub(self.get_age().as_millis() as u64);
+        configuration.directory.is_empty()
+            || self.get_client().find_network_time_ms().is_some_and(|time_ms| {
+                configuration.get_business_date(time_ms)
+                    == configuration.get_business_date(get_start_ms())
+            })
+    }
+
+    /// Waits until the ledger has opened the business date by which `transfers` were routed, if one has an indirect
+    /// creditor. Ledger time trails the network's, so an earlier block could belong to that bank's former member.
+    pub(crate) async fn wait_for_routing_date(
+        &self,
+        transfers: &[Transfer],
+    ) -> Result<(), Unavailable> {
+        if !transfers.iter().any(|transfer| transfer.has_indirect_creditor) {
+            return Ok(());
+        }
+        let start_ms = get_routing(self.get_client(), &self.get_configuration()).get_start_ms();
+        self.wait_until_time(start_ms).await
+    }
+
+    /// Like [`Self::wait_for_configuration`], and also reads the network's time if there is a directory.
+    async fn wait_for_routing(&self, max_age: Duration) -> Option<Arc<Configuration>> {
+        let configuration = self.wait_for_configuration(max_age).await?;
+        if !configuration.directory.is_empty() {
+            let read = retry_timeouts(|| self.get_client().read_network_time_ms());
+            self.watch_precondition(self.run_until_deadline(read)).await?.ok()?;
+        }
+        Some(configuration)
     }
 
     async fn wait_for_configuration(&self, max_age: Duration) -> Option<Arc<Configuration>> {

@@ -59,7 +59,7 @@ pub use link_document::{LinkDocument, OwnLegs, TransferList};
 pub use links::{UNSEARCHABLE_REFERENCES, get_linked_id, lookup_reference};
 pub use operation::{OperationResult, PROPOSAL_LIFETIME_MS};
 pub use resolution::{ResolveError, resolve_id};
-pub use retries::find_earlier_results;
+pub use retries::{compare_other_forms, find_earlier_result, find_earlier_results};
 pub use settlement::OutcomeCounts;
 pub use spreadsheet::escape_formula;
 pub use submission::{Settler, Submission};

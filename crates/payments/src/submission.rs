@@ -29,7 +29,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    HeightTracker, Ledger, Terms, Unavailable,
+    HeightTracker, Ledger, MAX_CONFIGURATION_AGE, Terms, Unavailable,
     configuration_check::DirectoryHistory,
     content_queue::ContentQueue,
     legacy,
@@ -350,6 +350,7 @@ impl Submission {
             return None;
         }
         legacy::wait_for_migration(self).await.ok()?;
+        self.wait_for_routing_date(std::slice::from_ref(&transfer)).await.ok()?;
         let (client, transfer) = (self.get_client(), transfer.with_nonce());
         if self.may_refuse.swap(false, Ordering::Relaxed) {
             let result = client.try_submit(transfer);
@@ -373,6 +374,7 @@ impl Submission {
         let start = async {
             (!self.has_ended()).then_some(())?;
             legacy::wait_for_migration(self).await.ok()?;
+            self.wait_for_routing_date(link.get_legs()).await.ok()?;
             let sending = self.get_client().submit_link(link.with_nonces());
             let result =
                 self.run_until_deadline(self.settler.queued.watch_sending(sending)).await?;
@@ -403,8 +405,28 @@ impl Submission {
         if let Some(entry) = result.get_entry() {
             self.settler.heights.record_header(entry.get_header());
             self.get_client().record_nonce_time(entry, self.started_at);
+            if !self.has_evident_date(entry.get_header()) {
+                Box::pin(self.prove_business_date(entry.get_header())).await;
+            }
         }
         result
+    }
+
+    /// Returns whether the configuration that the input was checked against gives the business date of `header`. A
+    /// proof would cost each payment a round trip, so only a late result or one near a cut-over waits for it.
+    fn has_evident_date(&self, header: &Header) -> bool {
+        let (configuration, margin) = (self.get_configuration(), 2 * MAX_CONFIGURATION_AGE);
+        let earlier_ms = header.time_ms.saturating_sub(margin.as_millis() as u64);
+        configuration.cutovers.is_empty()
+            || (self.get_age() < MAX_CONFIGURATION_AGE
+                && configuration.get_business_date(earlier_ms)
+                    == configuration.get_business_date(header.time_ms))
+    }
+
+    /// The outcome is certified, so it stands also if this read fails.
+    async fn prove_business_date(&self, header: &Header) {
+        let read = self.get_client().prove_configuration(header.height, ReadOptions::default());
+        self.run_until_deadline(read).await;
     }
 
     /// Repeats a read that times out until the deadline. Boxes its future, so that a transaction that
@@ -541,9 +563,12 @@ impl Ledger for Submission {
     ) -> Result<CertifiedEntry, Unavailable> {
         let wait = self.get_client().wait_for_completion(first, min_height);
         let completion = self.run_until_deadline(wait).await.and_then(Result::ok);
-        completion
-            .inspect(|x| self.settler.heights.record_header(x.get_header()))
-            .ok_or(Unavailable)
+        let completion = completion.ok_or(Unavailable)?;
+        self.settler.heights.record_header(completion.get_header());
+        if !self.has_evident_date(completion.get_header()) {
+            Box::pin(self.prove_business_date(completion.get_header())).await;
+        }
+        Ok(completion)
     }
 
     async fn find_late_completion(

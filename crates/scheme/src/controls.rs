@@ -236,7 +236,8 @@ impl AccountView {
             member: account.0,
             height: proof.header.height,
             time: format_time(time_ms),
-            business_date: find_business_date(configuration, time_ms).map(format_date),
+            business_date: find_business_date(configuration, proof.header.height, time_ms)
+                .map(format_date),
             frozen: state.is_frozen,
             signed_off: state.is_signed_off,
             acceptance_timeout_ms: state.acceptance_timeout_ms,

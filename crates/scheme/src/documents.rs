@@ -24,9 +24,11 @@ pub struct Documents {
 }
 
 impl Documents {
-    /// Returns the messages for `member` about `entry`, whose payment has `references`.
+    /// Returns the messages for `member` about `entry`, whose payment has `references`. As in a statement, the
+    /// banks have the names of `genesis_configuration`, which no later change affects.
     pub fn new(
         (configuration, member): (&Configuration, AccountId),
+        genesis_configuration: &Configuration,
         entry: &CertifiedEntry,
         references: &BankReferences,
     ) -> Self {
@@ -35,8 +37,15 @@ impl Documents {
         }
         let booking = build_booking(configuration, entry, references.clone());
         let mut notification = Vec::new();
+        let currency = configuration.find_display_currency(booking.entry.instruction.currency);
         let is_notified = entry.get_outcome() == Outcome::Settled
-            && write_notification(&mut notification, (configuration, member), &booking).is_ok();
+            && write_notification(
+                &mut notification,
+                (genesis_configuration, member),
+                currency,
+                &booking,
+            )
+            .is_ok();
         let status = get_status(&TransferResult::Certified(entry.clone()));
         Self {
             status_report: String::from_utf8(render_status(status, booking)).ok(),

@@ -4,7 +4,7 @@ use std::fmt;
 
 use pelham_iso20022::{format_date, format_ledger_reference, format_time};
 use pelham_payments::find_business_date;
-use pelham_types::{Configuration, Control, Digest, Entry, Kind, ReasonCode, TransferId};
+use pelham_types::{Configuration, Control, Digest, Entry, Header, Kind, ReasonCode, TransferId};
 use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
 
@@ -48,10 +48,10 @@ pub struct EntryDetails {
 }
 
 impl EntryDetails {
-    /// Describes `entry`, whose block has the time `time_ms`.
-    pub fn new(configuration: &Configuration, entry: &Entry, time_ms: u64) -> Self {
+    /// Describes `entry`, whose block has `header`.
+    pub fn new(configuration: &Configuration, entry: &Entry, header: &Header) -> Self {
         let mut details = Self::default();
-        let mut business_date = find_business_date(configuration, time_ms);
+        let mut business_date = find_business_date(configuration, header.height, header.time_ms);
         match entry.instruction.kind {
             Kind::Reservation { deadline_ms } => details.deadline = Some(format_time(deadline_ms)),
             Kind::QueuedTransfer { deadline_ms, is_urgent } => {

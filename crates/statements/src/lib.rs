@@ -325,6 +325,7 @@ async fn resolve_period(
     client: &Client,
     &StatementOptions { period, cursor, read, .. }: &StatementOptions,
 ) -> Result<ResolvedPeriod, StatementError> {
+    let mut first_day_height = None;
     let (mut range, closed_day) = match period {
         Period::Range(start, end) => ((start, end), None),
         Period::Day(Day::Closed(date)) => {
@@ -334,6 +335,7 @@ async fn resolve_period(
         Period::Day(Day::Today) => {
             let certified = client.fetch_configuration(read).await?;
             let (configuration, header) = (certified.configuration, certified.proof.header);
+            first_day_height = configuration.first_day_height;
             let previous_date = configuration.get_business_date(header.time_ms).saturating_sub(1);
             let start = Bound::TimeMs(configuration.get_day_end_ms(previous_date));
             let last_height = cursor.map_or(header.height, |cursor| cursor.page.heights.1);
@@ -343,7 +345,12 @@ async fn resolve_period(
     if let Some(PageCursor { next_height, page }) = cursor {
         range = (Some(Bound::Height(next_height)), range.1.or(Some(Bound::Height(page.heights.1))));
     }
-    let heights = range::resolve_range(client, range, read).await?;
+    let mut heights = range::resolve_range(client, range, read).await?;
+    // The first business day starts after the block that has set the first cut-over.
+    if let Some(height) = first_day_height.filter(|height| cursor.is_none() && heights.0 < *height)
+    {
+        (range.0, heights.0) = (Some(Bound::Height(height)), height - 1);
+    }
     Ok(ResolvedPeriod { range, heights, closed_day })
 }
 

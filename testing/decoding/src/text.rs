@@ -75,7 +75,7 @@ pub static TEXT_PARSERS: [TextParser; 7] = [
                 input.windows(8).any(|name| name == b"camt.029" || name == b"pacs.004");
             let (signer, bytes) =
                 (AccountId(is_from_creditor.into()), Bytes::copy_from_slice(input));
-            let message = PreparedMessage::new(&CONFIGURATION, signer, &bytes);
+            let message = PreparedMessage::new((&*CONFIGURATION).into(), signer, &bytes);
             message.build_local_report().statuses.is_ok()
         },
     },
@@ -102,7 +102,7 @@ pub static TEXT_PARSERS: [TextParser; 7] = [
             columns.declare_columns(&["a".into()], &["note".into()]).expect("the names are valid");
             let options = CheckOptions {
                 declared_columns: &columns,
-                ..CheckOptions::new(&CONFIGURATION, SIGNER)
+                ..CheckOptions::new((&*CONFIGURATION).into(), SIGNER)
             };
             PaymentFile::check(Cursor::new(input.to_vec()), &options).is_ok()
         },
@@ -113,7 +113,7 @@ pub static TEXT_PARSERS: [TextParser; 7] = [
             r#"{"id":"A","creditor":"BKABZZ00","amount":"1.50","currency":"EUR","payload_base64":"AAAA","deadline":"2027-01-04T17:00:00Z"}"#,
         ],
         fragments: JSON_FRAGMENTS,
-        parse: |input| parse_transfer(&CONFIGURATION, SIGNER, input).is_ok(),
+        parse: |input| parse_transfer((&*CONFIGURATION).into(), SIGNER, input).is_ok(),
     },
     TextParser {
         name: "batch",
@@ -121,7 +121,7 @@ pub static TEXT_PARSERS: [TextParser; 7] = [
             r#"{"transfers":[{"id":"A","creditor":1,"amount":"1","currency":"EUR"},{"id":"B","creditor":2,"amount":"2","currency":"JPY"}]}"#,
         ],
         fragments: JSON_FRAGMENTS,
-        parse: |input| parse_batch(&CONFIGURATION, SIGNER, input).is_ok(),
+        parse: |input| parse_batch((&*CONFIGURATION).into(), SIGNER, input).is_ok(),
     },
     TextParser {
         name: "receipt",

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
-use pelham_connector::http::{parse_link, parse_link_retry};
+use pelham_connector::http::{find_earlier_link, parse_link};
 use pelham_payments::{
     Answer, OperationResult, Terms,
     open_payments::{cancel_payment, find_payment},
@@ -118,28 +118,31 @@ pub async fn submit_link(
 ) -> anyhow::Result<Exit> {
     let session = client.open_member_session().await?;
     let document = files::read_file(&file, files::MAX_PROOF_BYTES)?;
-    let (configuration, member) = (session.get_configuration(), session.member);
+    let (routing, member) = (session.read_routing().await?, session.member);
     let terms = Terms { wait: wait.to_option(), ..Terms::default() };
     let submission = session.create_settler()?.begin_submission().with_terms(terms);
     let spinner = start_spinner("waiting for the outcome of the link".into());
     let list_ids = |legs: &[Transfer]| Vec::from_iter(legs.iter().map(|leg| leg.id));
-    let (ids, results) = match parse_link(configuration, member, &document) {
-        Ok(legs) => (list_ids(legs.get_transfers()), submission.settle_list(legs).await),
+    let find_retry = find_earlier_link(&submission, &document);
+    let results = match parse_link(routing, member, &document) {
+        Ok(legs) => {
+            let ids = list_ids(legs.get_transfers());
+            let results = Vec::from_iter(ids.into_iter().zip(submission.settle_list(legs).await));
+            match results.iter().any(|(_, result)| matches!(result, TransferResult::Conflict(_))) {
+                true => find_retry.await.unwrap_or(results),
+                false => results,
+            }
+        }
         Err(error) => {
-            let find_retry = async {
-                let legs = parse_link_retry(configuration, member, &document)?;
-                let results = legs.find_earlier_results(&submission, 0).await?;
-                Some((list_ids(legs.get_transfers()), results))
-            };
             (find_retry.await.ok_or_else(|| session.qualify_refusal(anyhow!(error.message))))
                 .with_context(|| format!("nothing was sent because of {}", file.display()))?
         }
     };
     drop(spinner);
     let mut exits = Vec::new();
-    for (id, result) in ids.into_iter().zip(&results) {
+    for (id, result) in results {
         let reporter = Reporter { session: &session, id, receipt_file: None };
-        exits.push(reporter.report_result(result)?);
+        exits.push(reporter.report_result(&result)?);
     }
     let mut failures = [Exit::Unknown, Exit::Rejected, Exit::NoPayment].into_iter();
     Ok(failures.find(|exit| exits.contains(exit)).unwrap_or(Exit::Success))

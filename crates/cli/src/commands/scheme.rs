@@ -57,7 +57,7 @@ pub async fn run_directory_action(action: DirectoryAction) -> anyhow::Result<Exi
     match action {
         DirectoryAction::Show { identifier, client } => {
             let session = client.open_session().await?;
-            let now_ms = session.client.get_time_ms();
+            let now_ms = session.read_routing().await?.time_ms;
             let view =
                 DirectoryView::new(session.get_configuration(), identifier.as_deref(), now_ms);
             session.output.print_value(&view).map(|()| Exit::Success)

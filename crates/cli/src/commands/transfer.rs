@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use pelham_client::Transfer;
 use pelham_iso20022::Parties;
-use pelham_payments::{message::get_routing, settlement::check_attachment};
+use pelham_payments::settlement::check_attachment;
 use pelham_types::{
     TransferId,
     input::{parse_deadline, parse_transfer_id},
@@ -42,7 +42,7 @@ pub async fn run(
     let terms = terms.to_terms(false)?;
     let session = payment.client.open_member_session().await?;
     let refuse = |message| session.qualify_refusal(anyhow::Error::msg(message));
-    let routing = get_routing(session.get_configuration());
+    let routing = session.read_routing().await?;
     let build_transfer = |parties: Parties| {
         let creditor = parties.creditor;
         ensure!(creditor != session.member, "--to {to} is the paying member; name another member");
@@ -61,17 +61,21 @@ pub async fn run(
         let (configuration, copy) = (session.get_configuration(), terms.apply_to(transfer.clone()));
         check_attachment(configuration, session.member, &copy).map(|()| transfer).map_err(refuse)
     };
+    let list_forms = || {
+        let (configuration, member) = (session.get_configuration(), session.member);
+        let forms =
+            Parties::list_retry_forms(configuration, member, from.as_deref(), &to).into_iter();
+        Vec::from_iter(forms.filter(|_| id.is_some()).filter_map(|x| build_transfer(x).ok()))
+    };
     let transfer = match parties.and_then(build_transfer).and_then(check_payload) {
         Ok(transfer) => transfer,
         Err(refusal) => {
-            let parties = Parties::parse_retry(session.get_configuration(), from.as_deref(), &to);
-            let retry = id.as_ref().and_then(|_| build_transfer(parties).ok());
-            return payment.report_retry(&session, retry, terms).await?.ok_or(refusal);
+            return payment.report_retry(&session, &list_forms(), terms).await?.ok_or(refusal);
         }
     };
     if id.is_none() {
         // Printed first, so that the id survives a crash or a failure of standard output.
         print_note(format_args!("to retry this payment, add --id {}", transfer.id));
     }
-    payment.submit_transfer(&session, terms.apply_to(transfer), terms).await
+    payment.submit_transfer(&session, terms.apply_to(transfer), terms, list_forms).await
 }

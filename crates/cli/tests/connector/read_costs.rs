@@ -28,7 +28,8 @@ fn settle_message(cluster: &TestCluster, member: u16, message: String) -> (Vec<S
         let options = ClientOptions { read_timeout: TIMEOUT, ..ClientOptions::default() };
         let client = Client::connect(credentials.network, credentials.key, options).await.unwrap();
         let configuration = client.fetch_recent_configuration(Duration::ZERO).await.unwrap();
-        let message = PreparedMessage::new(&configuration, AccountId(member), &message.into());
+        let message =
+            PreparedMessage::new((&*configuration).into(), AccountId(member), &message.into());
         let submission = Settler::new(client, TIMEOUT).begin_submission();
         let report = render_report(&submission.settle_message(&message).await);
         let report = String::from_utf8(report).unwrap();

@@ -124,7 +124,7 @@ pub(super) async fn get_directory(
     Query(query): Query<DirectoryQuery>,
 ) -> Result<Json<DirectoryView>, ApiError> {
     let configuration = service.client.fetch_recent_configuration(Duration::ZERO).await?;
-    let now_ms = service.client.get_time_ms();
+    let now_ms = service.client.read_network_time_ms().await?;
     Ok(Json(DirectoryView::new(&configuration, query.identifier.as_deref(), now_ms)))
 }
 

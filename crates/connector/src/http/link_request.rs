@@ -1,19 +1,24 @@
 //! The JSON document of a link, which each of its debtors submits.
 
-use pelham_client::Transfer;
-use pelham_payments::{LinkDocument, OwnLegs, TransferList, message::MessageLink};
-use pelham_types::{AccountId, Configuration, MAX_LINK_LEGS};
+use std::collections::HashMap;
+
+use futures_util::future::try_join_all;
+use pelham_client::{Transfer, TransferResult};
+use pelham_iso20022::Routing;
+use pelham_payments::{Ledger, LinkDocument, TransferList, Unavailable, message::MessageLink};
+use pelham_types::{AccountId, Configuration, MAX_LINK_LEGS, TransferId};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::{
+    body::run_cpu_job,
     extract::{MemberName, parse_json},
     transfer_request::{RequestError, TransferRequest},
 };
 
 /// Returns the plain transfer of a leg, which is a request by its debtor.
-type LegConverter =
-    fn(&TransferRequest<'_>, &Configuration, AccountId) -> Result<Transfer, RequestError>;
+type LegConverter<'a> =
+    &'a dyn Fn(&TransferRequest<'_>, AccountId) -> Result<Transfer, RequestError>;
 
 /// Payments that settle in one block, or not at all.
 #[derive(Deserialize, ToSchema)]
@@ -47,47 +52,72 @@ pub(super) struct LegRequest {
 
 /// Parses and checks the body of `POST /v1/links`, and returns the legs that `member` pays.
 pub fn parse_link(
-    configuration: &Configuration,
+    routing: Routing,
     member: AccountId,
     body: &[u8],
 ) -> Result<TransferList, RequestError> {
     let request: LinkRequest = parse_json(body)?;
-    let document =
-        build_link_document(configuration, member, &request.legs, request.timeout_ms, convert_leg)?;
+    let convert: LegConverter = &|request, debtor| request.to_transfer(routing, debtor);
+    let document = build_link_document(
+        routing.configuration,
+        member,
+        &request.legs,
+        request.timeout_ms,
+        convert,
+    )?;
     Ok(TransferList::Linked(document.into_own_legs(member)?.into()))
 }
 
-/// Returns the legs of a link `body` that the directory refuses, for [`OwnLegs::find_earlier_results`].
-/// They must not be sent.
-pub fn parse_link_retry(
-    configuration: &Configuration,
-    member: AccountId,
+/// Returns the id and the result of each own leg of the link `body`, if the member has submitted it under any
+/// directory. It sends nothing.
+pub async fn find_earlier_link(
+    ledger: &impl Ledger,
     body: &[u8],
-) -> Option<OwnLegs> {
-    let LinkRequest { legs, timeout_ms } = parse_json(body).ok()?;
-    let convert_retry: LegConverter =
-        |request, configuration, debtor| request.to_retry(configuration, debtor);
-    let document = build_link_document(configuration, member, &legs, timeout_ms, convert_retry);
-    document.ok()?.into_own_legs(member).ok()
+) -> Option<Vec<(TransferId, TransferResult)>> {
+    let (configuration, member) = (ledger.get_configuration(), ledger.get_member());
+    let LinkRequest { legs, timeout_ms } = run_cpu_job(body.len(), || parse_json(body).ok())?;
+    let parse_legs = |payload_lengths: &HashMap<TransferId, usize>| {
+        let convert: LegConverter = &|request, debtor| {
+            let mut forms = request.list_retry_forms(&configuration, debtor);
+            forms.sort_by_key(|x| {
+                debtor == member && payload_lengths.get(&x.id) != Some(&x.payload.len())
+            });
+            forms.into_iter().next().ok_or_else(|| String::new().into())
+        };
+        let document = build_link_document(&configuration, member, &legs, timeout_ms, convert);
+        document.ok()?.into_own_legs(member).ok()
+    };
+    let ids = Vec::from_iter(parse_legs(&HashMap::new())?.get_transfers().iter().map(|leg| leg.id));
+    let lookups = Vec::from_iter(ids.iter().map(|id| ledger.find_entry(member, *id, 0)));
+    let results = match try_join_all(lookups).await {
+        Ok(entries) => {
+            let instructions = entries.iter().flatten().map(|entry| entry.get_entry().instruction);
+            let payload_lengths = instructions.map(|x| (x.id, x.payload_length as usize)).collect();
+            parse_legs(&payload_lengths)?.find_earlier_results(ledger, 0).await?
+        }
+        Err(Unavailable) => vec![TransferResult::Unknown; ids.len()],
+    };
+    Some(ids.into_iter().zip(results).collect())
 }
 
 /// Returns the link in `body`, which is as for [`parse_link`], for a message of `member`.
 pub fn parse_message_link(
-    configuration: &Configuration,
+    routing: Routing,
     member: AccountId,
     body: &[u8],
 ) -> Result<MessageLink, RequestError> {
     let request: LinkRequest = parse_json(body)?;
-    build_message_link(configuration, member, &request.legs, request.timeout_ms)
+    build_message_link(routing, member, &request.legs, request.timeout_ms)
 }
 
 pub(super) fn build_message_link(
-    configuration: &Configuration,
+    routing @ Routing { configuration, .. }: Routing,
     member: AccountId,
     legs: &[LegRequest],
     timeout_ms: Option<u32>,
 ) -> Result<MessageLink, RequestError> {
-    let document = build_link_document(configuration, member, legs, timeout_ms, convert_leg)?;
+    let convert: LegConverter = &|request, debtor| request.to_transfer(routing, debtor);
+    let document = build_link_document(configuration, member, legs, timeout_ms, convert)?;
     document.clone().into_own_legs(member)?;
     for (index, leg) in legs.iter().enumerate() {
         if leg.payload_base64.is_some() && leg.find_debtor(configuration, member)? == member {
@@ -129,14 +159,6 @@ fn build_link_document(
     Ok(LinkDocument::new(legs, timeout_ms)?)
 }
 
-fn convert_leg(
-    request: &TransferRequest<'_>,
-    configuration: &Configuration,
-    debtor: AccountId,
-) -> Result<Transfer, RequestError> {
-    request.to_transfer(configuration, debtor)
-}
-
 impl LegRequest {
     fn find_debtor(
         &self,
@@ -167,6 +189,6 @@ impl LegRequest {
             priority: None,
             timeout_ms: None,
         };
-        Ok((debtor, convert(&request, configuration, debtor)?))
+        Ok((debtor, convert(&request, debtor)?))
     }
 }

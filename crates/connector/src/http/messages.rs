@@ -16,6 +16,7 @@ use pelham_iso20022::{
 };
 use pelham_payments::{
     Priority, SettlementMode, Terms,
+    message::get_routing,
     message::{MessageLink, PreparedMessage, render_report},
 };
 use pelham_types::{Configuration, ProposedAction, TransferId};
@@ -258,10 +259,11 @@ async fn settle_message(
         }
         _ => None,
     };
-    let (member, bytes) = (service.client.get_member(), body.clone());
+    let (member, bytes, owner) = (service.client.get_member(), body.clone(), Arc::clone(&service));
     let prepare = move |configuration: &Configuration| {
+        let routing = get_routing(&owner.client, configuration);
         let mut message =
-            run_cpu_job(bytes.len(), || PreparedMessage::new(configuration, member, &bytes));
+            run_cpu_job(bytes.len(), || PreparedMessage::new(routing, member, &bytes));
         match (purpose, &link) {
             (Purpose::Resolve, _) => message.expire_transactions(),
             (_, Some(link)) => message.link_transactions(link.clone()),
@@ -314,9 +316,10 @@ async fn resolve_link(
     let Some(legs) = legs else { return Ok(MessageLink::Transactions) };
     let member = service.client.get_member();
     let parse = |configuration: &Configuration| {
-        build_message_link(configuration, member, &legs, None)
+        build_message_link(get_routing(&service.client, configuration), member, &legs, None)
             .map_err(|error| ApiError::from_invalid_request(error.message))
     };
+    service.client.read_network_time_ms().await?;
     service.check_configuration(parse).await
 }
 

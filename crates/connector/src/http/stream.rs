@@ -19,8 +19,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, future::ready, stream};
 use parking_lot::Mutex;
 use pelham_client::{
-    CertifiedEntry, PaymentKey, PaymentStream, ReadError, ReadOptions, RecentMap, StreamOptions,
-    StreamedTransfer, TransferContent,
+    CertifiedEntry, Client, PaymentKey, PaymentStream, ReadError, ReadOptions, RecentMap,
+    StreamOptions, StreamedTransfer, TransferContent,
 };
 use pelham_iso20022::{BankReferences, format_ledger_reference};
 use pelham_payments::{CheckedContent, check_content, is_answerable, settlement::is_delivered};
@@ -204,11 +204,12 @@ async fn read_page(service: Arc<Service>, query: StreamQuery) -> Result<Page, Ap
             PageReader::new(Arc::clone(&service), query, from)
         }
     };
-    let (configuration, transfers) =
-        (service.get_configuration(), reader.read_transfers(MAX_PAGE_BYTES).await?);
+    let transfers = reader.read_transfers(MAX_PAGE_BYTES).await?;
+    // The read has proved it for these entries.
+    let configuration = service.get_configuration();
     let items = transfers
         .into_iter()
-        .map(|x| StreamItem::new((&configuration, service.client.get_member()), &reader.query, x));
+        .map(|x| StreamItem::new((&configuration, &service.client), &reader.query, x));
     let page = Page { transfers: items.collect(), next_cursor: reader.format_cursor() };
     // A short poll must see the newest block, and not one that was read ahead.
     if reader.query.wait_ms.is_none_or(|wait_ms| wait_ms >= MIN_LONG_WAIT_MS) {
@@ -494,13 +495,13 @@ impl PageReader {
             }
         };
         let (configuration, query) = (self.service.get_configuration(), self.query.clone());
-        let member = self.service.client.get_member();
+        let service = Arc::clone(&self.service);
         move || {
             output.reserve(
                 transfers.iter().map(|x| query.estimate_item_bytes(x)).sum::<usize>() * 3 / 2,
             );
             for transfer in transfers {
-                StreamItem::new((&configuration, member), &query, transfer)
+                StreamItem::new((&configuration, &service.client), &query, transfer)
                     .write_event(&mut output);
             }
             output
@@ -540,14 +541,22 @@ impl StreamItem {
     }
 
     fn new(
-        (configuration, member): (&Configuration, AccountId),
+        (configuration, client): (&Configuration, &Client),
         query: &StreamQuery,
         QueuedTransfer { ref entry, content, checked }: QueuedTransfer,
     ) -> Self {
         let checked =
             checked.or_else(|| Some(CheckedContent::new(configuration, entry, &content?)));
-        let documents = (checked.as_ref().filter(|_| query.documents))
-            .map(|checked| Documents::new((configuration, member), entry, &checked.references));
+        let (member, genesis_configuration) =
+            (client.get_member(), &client.get_network().genesis_configuration);
+        let documents = (checked.as_ref().filter(|_| query.documents)).map(|checked| {
+            Documents::new(
+                (configuration, member),
+                genesis_configuration,
+                entry,
+                &checked.references,
+            )
+        });
         let is_repeated =
             query.open && matches!(entry.get_entry().instruction.kind, Kind::Completion { .. });
         let payload = checked.as_ref().filter(|_| query.payloads && !is_repeated);

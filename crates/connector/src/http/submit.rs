@@ -18,7 +18,7 @@ use super::{
     body::run_cpu_job,
     error::ApiError,
     extract::{Path, Query, parse_path_id},
-    link_request::{LinkRequest, parse_link, parse_link_retry},
+    link_request::{LinkRequest, find_earlier_link, parse_link},
     reads::add_opening,
     request_log::RequestRecord,
     transfer_request::{
@@ -27,8 +27,12 @@ use super::{
     uncancelable::run_uncancelable,
     views::ResultView,
 };
+use pelham_iso20022::Routing;
 use pelham_payments::{
-    Ledger, ResolveError, Submission, Terms, TransferList, find_earlier_results, resolve_id,
+    Ledger, ResolveError, Submission, Terms, TransferList, compare_other_forms,
+    find_earlier_results,
+    message::get_routing,
+    resolve_id,
     settlement::{get_status, is_already_settled},
 };
 
@@ -82,8 +86,8 @@ pub(super) async fn submit_transfer(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<(StatusCode, Json<ResultView>), ApiError> {
-    let parse_body: BodyParser = |configuration, debtor, body| {
-        Ok(TransferList::Separate(vec![parse_transfer(configuration, debtor, body)?]))
+    let parse_body: BodyParser = |routing, debtor, body| {
+        Ok(TransferList::Separate(vec![parse_transfer(routing, debtor, body)?]))
     };
     let results = settle_request(&service, record, request, parse_body, query.wait).await?;
     let (id, result) = (results[0].0, &results[0].1);
@@ -118,9 +122,8 @@ pub(super) async fn submit_batch(
     Extension(record): Extension<Arc<RequestRecord>>,
     request: Request,
 ) -> Result<Json<BatchResponse>, ApiError> {
-    let parse_body: BodyParser = |configuration, debtor, body| {
-        parse_batch(configuration, debtor, body).map(TransferList::Separate)
-    };
+    let parse_body: BodyParser =
+        |routing, debtor, body| parse_batch(routing, debtor, body).map(TransferList::Separate);
     settle_list(service, query, record, request, parse_body).await
 }
 
@@ -197,7 +200,7 @@ pub(super) async fn resolve_transfer(
 }
 
 /// Checks a JSON body as payments by the debtor.
-type BodyParser = fn(&Configuration, AccountId, &[u8]) -> Result<TransferList, RequestError>;
+type BodyParser = fn(Routing, AccountId, &[u8]) -> Result<TransferList, RequestError>;
 
 /// Returns the id and the result of each transfer of `request`. Without a recent configuration
 /// nothing is sent, and the results are unknown: an earlier request may have settled them.
@@ -210,9 +213,11 @@ async fn settle_request(
 ) -> Result<Vec<(TransferId, TransferResult)>, ApiError> {
     let (body, permit) = service.admission.read_payments(request).await?;
     let (service, member) = (Arc::clone(service), service.client.get_member());
-    let bytes = body.clone();
+    let (bytes, owner) = (body.clone(), Arc::clone(&service));
     let check = move |configuration: &Configuration| {
-        run_cpu_job(bytes.len(), || parse_body(configuration, member, &bytes))
+        run_cpu_job(bytes.len(), || {
+            parse_body(get_routing(&owner.client, configuration), member, &bytes)
+        })
     };
     let configuration = service.get_configuration();
     let checked = match check(&configuration) {
@@ -237,7 +242,15 @@ async fn settle_request(
             Ok(transfers) => {
                 let ids =
                     Vec::from_iter(transfers.get_transfers().iter().map(|transfer| transfer.id));
-                Vec::from_iter(ids.into_iter().zip(submission.settle_list(transfers).await))
+                let results =
+                    Vec::from_iter(ids.into_iter().zip(submission.settle_list(transfers).await));
+                match results
+                    .iter()
+                    .any(|(_, result)| matches!(result, TransferResult::Conflict(_)))
+                {
+                    true => Box::pin(compare_conflicts(&submission, &body, results)).await,
+                    false => results,
+                }
             }
             Err(RequestError { unresolved_ids: Some(ids), .. })
                 if submission.is_aborted() && !ids.is_empty() =>
@@ -269,11 +282,27 @@ async fn find_refused_results(
     body: &[u8],
 ) -> Option<Vec<(TransferId, TransferResult)>> {
     let (configuration, member) = (submission.get_configuration(), submission.get_member());
-    if let Some(legs) = run_cpu_job(body.len(), || parse_link_retry(&configuration, member, body)) {
-        let results = legs.find_earlier_results(submission, 0).await?;
-        return Some(legs.get_transfers().iter().map(|leg| leg.id).zip(results).collect());
-    }
-    let transfers = run_cpu_job(body.len(), || parse_retries(&configuration, member, body))?;
+    let Some(transfers) = run_cpu_job(body.len(), || parse_retries(&configuration, member, body))
+    else {
+        return find_earlier_link(submission, body).await;
+    };
     let results = find_earlier_results(submission, &transfers).await?;
-    Some(transfers.iter().map(|transfer| transfer.id).zip(results).collect())
+    Some(transfers.iter().map(|forms| forms[0].id).zip(results).collect())
+}
+
+/// Replaces each conflict among the `results` of `body` that is only its own entry from another directory.
+async fn compare_conflicts(
+    submission: &Submission,
+    body: &[u8],
+    results: Vec<(TransferId, TransferResult)>,
+) -> Vec<(TransferId, TransferResult)> {
+    let (configuration, member) = (submission.get_configuration(), submission.get_member());
+    let Some(transfers) = run_cpu_job(body.len(), || parse_retries(&configuration, member, body))
+    else {
+        return find_earlier_link(submission, body).await.unwrap_or(results);
+    };
+    let comparisons = results.into_iter().zip(transfers).map(|((id, result), forms)| async move {
+        (id, compare_other_forms(submission, result, || forms).await)
+    });
+    futures_util::future::join_all(Vec::from_iter(comparisons)).await
 }

@@ -4,10 +4,9 @@ use std::{borrow::Cow, collections::HashMap};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use pelham_client::Transfer;
-use pelham_iso20022::{Parties, Payment, Reason};
+use pelham_iso20022::{Parties, Payment, Reason, Routing};
 use pelham_payments::{
     Priority, SettlementMode, Terms,
-    message::get_routing,
     settlement::{build_transfer, check_attachment},
 };
 use pelham_types::{
@@ -93,44 +92,44 @@ impl From<String> for RequestError {
 
 /// Parses and checks the body of `POST /v1/transfers` as a payment by `debtor`.
 pub fn parse_transfer(
-    configuration: &Configuration,
+    routing: Routing,
     debtor: AccountId,
     body: &[u8],
 ) -> Result<Transfer, RequestError> {
-    parse_json::<TransferRequest>(body)?.to_transfer(configuration, debtor)
+    parse_json::<TransferRequest>(body)?.to_transfer(routing, debtor)
 }
 
 /// Like [`parse_transfer`] for `POST /v1/batches`.
 pub fn parse_batch(
-    configuration: &Configuration,
+    routing: Routing,
     debtor: AccountId,
     body: &[u8],
 ) -> Result<Vec<Transfer>, RequestError> {
-    parse_json::<BatchRequest>(body)?.to_transfers(configuration, debtor)
+    parse_json::<BatchRequest>(body)?.to_transfers(routing, debtor)
 }
 
-/// Returns the transfers of a single or a batch `body` that the directory refuses, for
+/// Returns the forms of each transfer of a single or a batch `body`, for
 /// [`find_earlier_results`](pelham_payments::find_earlier_results). They must not be sent.
 pub(super) fn parse_retries(
     configuration: &Configuration,
     debtor: AccountId,
     body: &[u8],
-) -> Option<Vec<Transfer>> {
+) -> Option<Vec<Vec<Transfer>>> {
     let requests = match parse_json::<BatchRequest>(body) {
         Ok(batch) => batch.transfers,
         Err(_) => vec![parse_json(body).ok()?],
     };
-    requests.iter().map(|request| request.to_retry(configuration, debtor).ok()).collect()
+    let forms = requests.iter().map(|request| request.list_retry_forms(configuration, debtor));
+    forms.map(|forms| (!forms.is_empty()).then_some(forms)).collect()
 }
 
 impl TransferRequest<'_> {
     pub fn to_transfer(
         &self,
-        configuration: &Configuration,
+        routing @ Routing { configuration, .. }: Routing,
         debtor: AccountId,
     ) -> Result<Transfer, RequestError> {
-        let (routing, debtor_name) =
-            (get_routing(configuration), self.debtor.as_ref().map(|x| &*x.0));
+        let debtor_name = self.debtor.as_ref().map(|name| &*name.0);
         let parties = Parties::parse(routing, debtor, debtor_name, &self.creditor.0);
         let transfer = self.build_transfer(configuration, debtor, parties)?;
         check_attachment(configuration, debtor, &transfer)
@@ -138,15 +137,16 @@ impl TransferRequest<'_> {
         Ok(transfer)
     }
 
-    /// Like [`Self::to_transfer`], whatever the directory has now and the payload states. The transfer must not be sent.
-    pub fn to_retry(
+    /// Like [`Self::to_transfer`] under each earlier directory, whatever the payload states. None may be sent.
+    pub fn list_retry_forms(
         &self,
         configuration: &Configuration,
         debtor: AccountId,
-    ) -> Result<Transfer, RequestError> {
+    ) -> Vec<Transfer> {
         let debtor_name = self.debtor.as_ref().map(|name| &*name.0);
-        let parties = Parties::parse_retry(configuration, debtor_name, &self.creditor.0);
-        self.build_transfer(configuration, debtor, Ok(parties))
+        let forms = Parties::list_retry_forms(configuration, debtor, debtor_name, &self.creditor.0);
+        let build_transfer = |parties| self.build_transfer(configuration, debtor, Ok(parties)).ok();
+        forms.into_iter().filter_map(build_transfer).collect()
     }
 
     fn build_transfer(
@@ -193,7 +193,7 @@ impl TransferRequest<'_> {
 impl BatchRequest<'_> {
     fn to_transfers(
         &self,
-        configuration: &Configuration,
+        routing: Routing,
         debtor: AccountId,
     ) -> Result<Vec<Transfer>, RequestError> {
         let count = self.transfers.len();
@@ -205,11 +205,10 @@ impl BatchRequest<'_> {
         }
         let mut indexes = HashMap::with_capacity(count);
         let convert = |(index, request): (usize, &TransferRequest)| {
-            let transfer =
-                request.to_transfer(configuration, debtor).map_err(|error| RequestError {
-                    message: format!("transfers[{index}]: {}", error.message),
-                    unresolved_ids: error.unresolved_ids.and_then(|_| self.list_ids()),
-                })?;
+            let transfer = request.to_transfer(routing, debtor).map_err(|error| RequestError {
+                message: format!("transfers[{index}]: {}", error.message),
+                unresolved_ids: error.unresolved_ids.and_then(|_| self.list_ids()),
+            })?;
             match indexes.insert(transfer.id, index) {
                 Some(first) => {
                     Err(format!("transfers[{index}] repeats the id of transfers[{first}]").into())

@@ -98,7 +98,7 @@ impl TransferView {
             time: format_time(certified.get_header().time_ms),
             payload_length: first.payload_length,
             payload_hash: first.payload_hash,
-            details: EntryDetails::new(configuration, &entry, certified.get_header().time_ms),
+            details: EntryDetails::new(configuration, &entry, certified.get_header()),
         }
     }
 }

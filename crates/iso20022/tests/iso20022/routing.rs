@@ -54,6 +54,8 @@ fn an_entry_precedes_a_removed_account_and_a_members_bic_that_only_covers_it() {
         let (actual, entry) = routing.parse_bank(bic).unwrap();
         assert_eq!((actual, entry.is_some()), (AccountId(member), is_indirect), "{bic}");
         assert_eq!(routing.find_participant(bic), entry, "{bic}");
+        let payment = parse_transaction(bic, "").resolve_payment(routing, SIGNER).unwrap();
+        assert_eq!(payment.creditor, actual, "{bic}");
     }
     assert_eq!(routing.parse_bank("index:3").unwrap().0, AccountId(3));
 }

@@ -26,6 +26,12 @@ impl<Index> BlockContext<'_, Index> {
         if self.has_version_5() && matches!(operation, Operation::ResetLedgerTime) {
             next.time_reset_height = Some(self.block.round);
         }
+        if self.has_version_5()
+            && self.configuration.cutovers.is_empty()
+            && !next.cutovers.is_empty()
+        {
+            next.first_day_height = Some(self.block.round + 1);
+        }
         *self.configuration = Arc::new(next);
         self.extend_accounts();
         self.add_operation_terminations(operation);

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use pelham_client::get_unix_time_ms;
 use pelham_iso20022::{Reason, Routing, Transaction};
 use pelham_types::{AccountId, Configuration};
 
@@ -31,9 +30,9 @@ impl PreparedMessage {
     pub(crate) fn apply_former_directories(
         &mut self,
         configurations: &[Arc<Configuration>],
+        now_ms: u64,
         signer: AccountId,
     ) {
-        let now_ms = get_unix_time_ms();
         let routings = Vec::from_iter(configurations.iter().flat_map(|configuration| {
             iter_past_routings(configuration, now_ms)
                 .take(1)

@@ -18,7 +18,7 @@ use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream};
-use pelham_client::get_unix_time_ms;
+use pelham_client::{Client, get_unix_time_ms};
 use pelham_iso20022::{
     IdElement, Reason, Rejection, Request, Routing,
     pacs002::{Original, Status, StatusReport, TransactionStatus},
@@ -62,9 +62,9 @@ pub struct PreparedMessage {
 }
 
 impl PreparedMessage {
-    /// Parses `bytes` and checks each transaction as a payment by `signer`, at the current time.
-    pub fn new(configuration: &Configuration, signer: AccountId, bytes: &Bytes) -> Self {
-        let mut prepared = Self::prepare_request(configuration, signer, bytes)
+    /// Parses `bytes` and checks each transaction as a payment by `signer`, under `routing` and at the current time.
+    pub fn new(routing: Routing, signer: AccountId, bytes: &Bytes) -> Self {
+        let mut prepared = Self::prepare_request(routing, signer, bytes)
             .unwrap_or_else(|rejection| Self { rejection: Some(rejection), ..Self::default() });
         // A refused credit transfer may be only a quotation in the submitted message.
         if prepared.rejection.is_some() {
@@ -75,20 +75,14 @@ impl PreparedMessage {
     }
 
     fn prepare_request(
-        configuration: &Configuration,
+        routing @ Routing { configuration, .. }: Routing,
         signer: AccountId,
         bytes: &Bytes,
     ) -> Result<Self, Rejection> {
         let now_ms = get_unix_time_ms();
-        let routing = Routing::new(configuration, now_ms);
         Ok(match Request::parse(bytes)? {
             Request::Payment(mut message) => Self {
-                transactions: prepare_transactions(
-                    configuration,
-                    signer,
-                    (&mut message, bytes),
-                    now_ms,
-                )?,
+                transactions: prepare_transactions(routing, signer, (&mut message, bytes), now_ms)?,
                 id: message.id,
                 name: Some(message.name),
                 rejection: message.rejection,
@@ -99,7 +93,7 @@ impl PreparedMessage {
                 id: Some(notice.id.clone()),
                 name: Some(notice.name.clone()),
                 rejection: notice.payments.as_ref().err().cloned(),
-                notice: Some(PreparedNotice::new(routing, signer, notice, (bytes, now_ms))?.into()),
+                notice: Some(PreparedNotice::new(routing, signer, notice, bytes)?.into()),
                 ..Self::default()
             },
             Request::Status(request) => {
@@ -219,8 +213,8 @@ impl PreparedMessage {
         let mut report = self.execute_request(ledger).await;
         let configuration = ledger.get_configuration();
         for item in report.statuses.iter_mut().flatten() {
-            if let Status::Settled { time_ms, .. } = item.status {
-                item.business_date = find_business_date(&configuration, time_ms);
+            if let Status::Settled { location, time_ms, .. } = item.status {
+                item.business_date = find_business_date(&configuration, location.height, time_ms);
             }
         }
         report
@@ -333,7 +327,10 @@ pub fn render_report(report: &StatusReport) -> Vec<u8> {
     report.to_xml(&uuid::Uuid::now_v7().simple().to_string(), get_unix_time_ms())
 }
 
-/// Returns the members of `configuration`, and its indirect participants at the local time.
-pub fn get_routing(configuration: &Configuration) -> Routing<'_> {
-    Routing::new(configuration, get_unix_time_ms())
+/// Returns the members of `configuration`, and its indirect participants at the network's time. Until `client`
+/// has read that, it uses the local clock, and [`Submission::confirm_check`](crate::Submission::confirm_check) corrects the result.
+pub fn get_routing<'a>(client: &Client, configuration: &'a Configuration) -> Routing<'a> {
+    let network_time_ms =
+        (!configuration.directory.is_empty()).then(|| client.find_network_time_ms());
+    Routing::new(configuration, network_time_ms.flatten().unwrap_or_else(get_unix_time_ms))
 }

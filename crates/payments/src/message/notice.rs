@@ -17,7 +17,7 @@ use super::{
     selection::{Search, Selection},
 };
 use crate::{
-    Ledger, Unavailable, find_earlier_results, open_payments::cancel_payment,
+    Ledger, Unavailable, find_earlier_result, open_payments::cancel_payment,
     settlement::build_status,
 };
 
@@ -30,14 +30,14 @@ pub(super) struct PreparedNotice {
 }
 
 impl PreparedNotice {
-    /// Checks `notice`, which was parsed from `bytes`, as a message from `signer` at `now_ms`.
+    /// Checks `notice`, which was parsed from `bytes`, as a message from `signer`.
     pub fn new(
         routing: Routing,
         signer: AccountId,
         mut notice: Notice,
-        (bytes, now_ms): (&Bytes, u64),
+        bytes: &Bytes,
     ) -> Result<Self, Rejection> {
-        let past_routings = iter_past_routings(routing.configuration, now_ms);
+        let past_routings = iter_past_routings(routing.configuration, routing.time_ms);
         let mut receivers = BTreeSet::from_iter(
             past_routings.filter_map(|routing| notice.resolve_receiver(routing, signer).ok()),
         );
@@ -101,9 +101,8 @@ impl PreparedNotice {
     ) -> Result<(Result<Vec<CertifiedEntry>, Rejection>, Option<TransferResult>), Unavailable> {
         let selection = self.select_payments(ledger).await?;
         for transfer in &self.former_transfers {
-            if let Some(mut results) = find_earlier_results(ledger, slice::from_ref(transfer)).await
-            {
-                return Ok((selection, results.pop()));
+            if let Some(result) = find_earlier_result(ledger, slice::from_ref(transfer)).await {
+                return Ok((selection, Some(result)));
             }
         }
         let is_queued = |entry: &CertifiedEntry| entry.get_outcome() == Outcome::Queued;

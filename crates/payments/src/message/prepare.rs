@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pelham_iso20022::{
     MAX_MESSAGE_BYTES, Message, MessageError, Reason, Rejection, Routing, Transaction,
 };
-use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId};
+use pelham_types::{AccountId, MAX_PAYLOAD_BYTES, TransferId};
 
 use super::{
     directory_changes::{DirectoryRole, classify_refusal},
@@ -22,12 +22,11 @@ const MAX_TOTAL_PAYLOAD_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// Checks each transaction of `message`, which was parsed from `bytes`, as a payment by `signer`.
 /// Takes the transactions out of `message`.
 pub(super) fn prepare_transactions(
-    configuration: &Configuration,
+    routing @ Routing { configuration, .. }: Routing,
     signer: AccountId,
     (message, bytes): (&mut Message, &Bytes),
     now_ms: u64,
 ) -> Result<Vec<PreparedTransaction>, MessageError> {
-    let routing = Routing::new(configuration, now_ms);
     message.transactions.iter_mut().for_each(|x| x.apply_cutovers(configuration));
     let payments = message.transactions.iter().map(|x| x.resolve_payment(routing, signer));
     let payments = Vec::from_iter(payments);
@@ -55,12 +54,14 @@ pub(super) fn prepare_transactions(
         let directory_role = match &validity {
             Err(rejection) if is_well_formed => {
                 let refusal = (&transaction, rejection.reason, payment.is_ok());
-                classify_refusal(configuration, signer, refusal, now_ms)
+                classify_refusal(configuration, signer, refusal, routing.time_ms)
             }
             _ => DirectoryRole::None,
         };
         PreparedTransaction {
             directory_role,
+            routing_start_ms: transaction.get_routing_start_ms(routing),
+            former_creditors: transaction.list_former_creditors(routing, signer),
             transaction,
             payment: payment.ok(),
             payload: payload.unwrap_or_default(),

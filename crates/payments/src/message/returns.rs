@@ -79,7 +79,10 @@ impl PreparedTransaction {
                 }
                 self.wait_for_start(ledger).await?;
                 match self.select_original(ledger).await? {
-                    Ok(original) => self.take_slot(ledger, transfer, original).await?,
+                    Ok(original) => {
+                        let transfer = Transfer { creditor: original.debtor, ..transfer };
+                        self.take_slot(ledger, transfer, original).await?
+                    }
                     Err(rejection) => return self.refuse(ledger, Some(id), rejection).await,
                 }
             }
@@ -87,12 +90,35 @@ impl PreparedTransaction {
         self.report_result(ledger, id, result).await
     }
 
+    /// A return goes to the member that has paid, although the bank that it names may have moved since.
     async fn select_original(
         &self,
         ledger: &impl Ledger,
     ) -> Result<Result<Entry, Rejection>, Unavailable> {
-        let (payment, original) = (self.payment.zip(self.transaction.get_original()))
-            .expect("a valid return has a payment and an original");
+        let payment = self.payment.expect("a valid return has a payment");
+        let mut selection = self.select_original_of(ledger, payment).await?;
+        for &creditor in &self.former_creditors {
+            let former = Box::pin(self.select_original_of(ledger, Payment { creditor, ..payment }));
+            selection = match (selection, former.await?) {
+                (Ok(Entry { debtor, .. }), Ok(_)) => {
+                    let detail = format!(
+                        "payments of members {debtor} and {creditor} have these references; name the \
+                         paying member in InstdAgt, or state the location in OrgnlClrSysRef"
+                    );
+                    return Ok(Err(Rejection::new(Reason::MissingElement, detail)));
+                }
+                (selection, former) => former.or(selection),
+            };
+        }
+        Ok(selection)
+    }
+
+    async fn select_original_of(
+        &self,
+        ledger: &impl Ledger,
+        payment: Payment,
+    ) -> Result<Result<Entry, Rejection>, Unavailable> {
+        let original = self.transaction.get_original().expect("a valid return has an original");
         let search =
             Search { original, debtor: payment.creditor, counterparty: Some(payment.creditor) };
         let mut selection = search.select_payment(ledger).await?;

@@ -23,16 +23,26 @@ pub(super) struct PreparedQuery {
     query: StatusQuery,
     debtor: AccountId,
     counterparty: Option<AccountId>,
+    /// The same query for the members that have settled for its banks on earlier dates.
+    former_queries: Vec<Self>,
 }
 
 impl PreparedQuery {
     pub fn new(routing: Routing, signer: AccountId, query: StatusQuery) -> Result<Self, Rejection> {
         let (debtor, counterparty) = query.resolve_parties(routing, signer)?;
-        Ok(Self { query, debtor, counterparty })
+        let build_former = |(debtor, counterparty)| Self {
+            query: query.clone(),
+            debtor,
+            counterparty,
+            former_queries: Vec::new(),
+        };
+        let former_queries =
+            query.list_former_parties(routing, signer).into_iter().map(build_former).collect();
+        Ok(Self { query, debtor, counterparty, former_queries })
     }
 
     pub async fn fetch_status(&self, ledger: &impl Ledger) -> TransactionStatus {
-        let cause = match self.select_status(ledger).await {
+        let cause = match self.select_only_status(ledger).await {
             Ok(Ok(status)) => return status,
             Ok(Err(rejection)) => rejection.detail,
             Err(Unavailable) => "the ledger cannot be read".into(),
@@ -53,6 +63,21 @@ impl PreparedQuery {
             message_name: subject.message_name.clone().or(actual.message_type),
             detail,
         })
+    }
+
+    /// Ids are unique only for a debtor, so at most one of a bank's members may have such a payment.
+    async fn select_only_status(&self, ledger: &impl Ledger) -> Selection<TransactionStatus> {
+        let mut selection = self.select_status(ledger).await?;
+        for query in &self.former_queries {
+            selection = match (selection, Box::pin(query.select_status(ledger)).await?) {
+                (Ok(first), Ok(second)) if first.status != second.status => {
+                    let detail = "payments of several members have these references; name the member in InstdAgt";
+                    return Ok(Err(Rejection::new(Reason::MissingElement, detail)));
+                }
+                (selection, former) => former.or(selection),
+            };
+        }
+        Ok(selection)
     }
 
     async fn select_status(&self, ledger: &impl Ledger) -> Selection<TransactionStatus> {
@@ -118,7 +143,12 @@ impl PreparedQuery {
         query: StatusQuery,
         sender: AccountId,
     ) -> Selection<CertifiedEntry> {
-        let query = Self { query, debtor: ledger.get_member(), counterparty: Some(sender) };
+        let query = Self {
+            query,
+            debtor: ledger.get_member(),
+            counterparty: Some(sender),
+            former_queries: Vec::new(),
+        };
         match query.select_return(ledger).await? {
             Ok(entry) => Ok(query.check_return(ledger, &entry).await?.map(|_| entry)),
             Err(rejection) => Ok(Err(rejection)),

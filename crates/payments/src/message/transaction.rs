@@ -11,7 +11,8 @@ use pelham_iso20022::{
     parse_positive_amount,
 };
 use pelham_types::{
-    CloseReason, Entry, Height, Instruction, Kind, Outcome, Role, TransferId, input::Notation,
+    AccountId, CloseReason, Entry, Height, Instruction, Kind, Outcome, Role, TransferId,
+    input::Notation,
 };
 
 use super::directory_changes::DirectoryRole;
@@ -35,6 +36,10 @@ pub(super) struct PreparedTransaction {
     pub validity: Result<Option<u64>, Rejection>,
     /// Whether a copy may have passed the failed check under another directory.
     pub directory_role: DirectoryRole,
+    /// The start of the business day by whose directory it is routed, or 0 if it names only members.
+    pub routing_start_ms: u64,
+    /// For a return, the other members that have settled for its receiving bank.
+    pub former_creditors: Vec<AccountId>,
     /// Whether its id is to be closed instead of paid.
     pub is_resolution: bool,
 }
@@ -151,7 +156,7 @@ impl PreparedTransaction {
     /// The ledger enforces no start, so a local clock that is ahead would pay early. While the two
     /// clocks disagree, the transaction is pending.
     pub async fn wait_for_start(&self, ledger: &impl Ledger) -> Result<(), Unavailable> {
-        ledger.wait_until_time(self.transaction.get_start_ms()).await
+        ledger.wait_until_time(self.transaction.get_start_ms().max(self.routing_start_ms)).await
     }
 
     /// Answers a transaction that is not sent: from the entry of its `id`, or else with the rejection
@@ -204,6 +209,7 @@ impl PreparedTransaction {
         id: TransferId,
         mut rejection: Rejection,
     ) -> Result<TransactionStatus, Unavailable> {
+        ledger.wait_until_time(self.routing_start_ms).await?;
         let transfer = match self.transaction.is_return() {
             true => self.build_transfer(ledger, id),
             false => self.build_credit_transfer(ledger, id),

@@ -8,6 +8,7 @@ mod columns;
 mod decimal_marks;
 mod id;
 mod record;
+mod retries;
 mod row;
 mod structure;
 mod submission;
@@ -26,7 +27,7 @@ use std::{
 use pelham_client::Transfer;
 use pelham_iso20022::Routing;
 pub use pelham_types::input::DecimalMark;
-use pelham_types::{AccountId, Configuration, TransferId};
+use pelham_types::{AccountId, TransferId};
 
 pub use self::{columns::DeclaredColumns, submission::has_final_outcome};
 use self::{
@@ -39,7 +40,6 @@ use self::{
 };
 use crate::{
     PaymentTotals, find_duplicates,
-    message::get_routing,
     settlement::shorten_message,
     spool::{Spool, SpoolWriter},
 };
@@ -101,6 +101,10 @@ pub enum FileError {
     TooManyFields { line: u64 },
     #[error("{0}")]
     InvalidRows(Problems),
+    #[error(
+        "cannot read whether an earlier run has sent these rows, so run the command again: {0}"
+    )]
+    UnconfirmedRows(Problems),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -111,12 +115,14 @@ pub struct Problems {
     listed: BTreeMap<u64, String>,
     count: u64,
     has_ambiguous_id: bool,
+    /// The file, if only the directory refuses its rows. See [`FileError::recover_retried_file`].
+    refused_file: Option<Box<PaymentFile>>,
 }
 
 impl<'a> CheckOptions<'a> {
     /// Returns the default options for a file of `signer`.
-    pub fn new(configuration: &'a Configuration, signer: AccountId) -> Self {
-        let (routing, declared_columns) = (get_routing(configuration), DeclaredColumns::EMPTY);
+    pub fn new(routing: Routing<'a>, signer: AccountId) -> Self {
+        let declared_columns = DeclaredColumns::EMPTY;
         Self {
             routing,
             signer,
@@ -139,7 +145,7 @@ impl PaymentFile {
                 problems.add_problem(line, message.into());
             }
         })?;
-        let rows = check_rows(&mut table, options, &mut problems)?;
+        let (rows, has_refusal) = check_rows(&mut table, options, &mut problems)?;
         let file = Self { rows, columns: table.header.columns };
         find_duplicates(
             file.get_row_count(),
@@ -150,6 +156,14 @@ impl PaymentFile {
                 problems.add_problem(line, message);
             },
         )?;
+        if has_refusal {
+            let has_other_problem = problems.count > 0;
+            for row in file.rows.iter_records() {
+                problems.add_refusal(row?);
+            }
+            problems.refused_file = (!has_other_problem).then(|| file.into());
+            return Err(FileError::InvalidRows(problems));
+        }
         if problems.count > 0 { Err(FileError::InvalidRows(problems)) } else { Ok(file) }
     }
 
@@ -182,19 +196,22 @@ impl PaymentFile {
     }
 }
 
-/// Returns the valid rows, and adds the others to `problems`.
+/// Returns the rows that are valid or that only the directory refuses, and whether there is one of the latter.
+/// Adds the others to `problems`.
 fn check_rows(
     table: &mut Table,
     options: &CheckOptions,
     problems: &mut Problems,
-) -> Result<Spool<CheckedRow>, FileError> {
+) -> Result<(Spool<CheckedRow>, bool), FileError> {
     let (mut marks, mut totals) = (MarkUsage::default(), TotalCheck::new(options.may_have_totals));
-    let mut writer = SpoolWriter::create()?;
+    let (mut writer, mut has_refusal) = (SpoolWriter::create()?, false);
     while let Some(record) = table.read_record()? {
         match check_record(&record, &table.header, options, &mut marks, &mut totals) {
             Ok(row) if options.has_intact_ids || id::is_unambiguous(&row.reference) => {
+                has_refusal |= row.refusal.is_some();
                 writer.append_record(&row)?;
             }
+            Ok(row) if row.refusal.is_some() => problems.add_refusal(row),
             Ok(row) => {
                 problems.has_ambiguous_id = true;
                 problems.add_problem(row.line, format!("id {:?} is ambiguous", row.reference));
@@ -206,7 +223,7 @@ fn check_rows(
         marks.report_conflicts(table.header.delimiter, problems);
     }
     totals.check_first_rows(problems);
-    Ok(writer.finish_writing()?)
+    Ok((writer.finish_writing()?, has_refusal))
 }
 
 fn check_record(
@@ -217,22 +234,29 @@ fn check_record(
     totals: &mut TotalCheck,
 ) -> Result<CheckedRow, String> {
     let row = Row { header, fields: &record.fields };
-    let checked = structure::check_structure(record, header, options)
+    let add_hint = |message| match record.lacks_line_end {
+        true => format!("{message} (the row has no line end, so the file may be truncated)"),
+        false => message,
+    };
+    let mut checked = structure::check_structure(record, header, options)
         .and_then(|()| row::check_row(record.line, row, options))
-        .map_err(|message| match record.lacks_line_end {
-            true => format!("{message} (the row has no line end, so the file may be truncated)"),
-            false => message,
-        })?;
+        .map_err(add_hint)?;
+    checked.refusal = checked.refusal.map(add_hint);
+    let prefer_refusal = |message| checked.refusal.clone().unwrap_or(message);
     if record.lacks_line_end {
         let decimal_mark = options.decimal_mark.or(marks.get_decimal_mark(header.delimiter));
-        truncation::check_last_row(row, &checked, options, decimal_mark)?;
+        truncation::check_last_row(row, &checked, options, decimal_mark).map_err(prefer_refusal)?;
     }
-    totals.check_row(&checked, row.get_value("creditor")?)?;
+    totals.check_row(&checked, row.get_value("creditor")?).map_err(prefer_refusal)?;
     marks.add_amount(record.line, row.get_value("amount")?, checked.payment.currency);
     Ok(checked)
 }
 
 impl Problems {
+    fn add_refusal(&mut self, row: CheckedRow) {
+        row.refusal.into_iter().for_each(|message| self.add_problem(row.line, message));
+    }
+
     fn add_problem(&mut self, line: u64, message: String) {
         self.count += u64::from(self.listed.insert(line, shorten_message(message)).is_none());
         if self.listed.len() > MAX_LISTED_PROBLEMS {

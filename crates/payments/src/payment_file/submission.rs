@@ -8,11 +8,12 @@ use std::{
 use futures_util::{StreamExt, stream};
 use pelham_client::{PendingTransfer, TransferResult};
 use pelham_iso20022::format_time;
-use pelham_types::Outcome;
+use pelham_types::{Outcome, Role};
 
 use super::{PaymentFile, row::CheckedRow};
 use crate::{
-    Ledger, OutcomeCounts, Submission,
+    Ledger, OutcomeCounts, Submission, compare_other_forms,
+    message::get_routing,
     settlement::{explain_result, get_result_name, get_status, is_already_settled},
     spreadsheet::escape_formula,
 };
@@ -72,7 +73,7 @@ impl PaymentFile {
             }
             let Some(deadline) = chunk_deadlines.pop_front() else { break };
             let chunk = read_chunk(&mut rows)?;
-            let pending = window.drain(..chunk.len());
+            let pending = chunk.iter().zip(window.drain(..chunk.len()));
             let mut results = wait_for_results(&submission, pending, is_sending).await;
             submission.wait_for_open_payments(&mut results, deadline).await;
             for (row, result) in chunk.iter().zip(results) {
@@ -97,7 +98,7 @@ pub fn has_final_outcome(input: impl io::Read) -> bool {
     rows.any(|row| row.map_or(true, |row| row.get(index).is_none_or(is_final)))
 }
 
-fn read_chunk(
+pub(super) fn read_chunk(
     rows: &mut impl Iterator<Item = io::Result<CheckedRow>>,
 ) -> io::Result<Vec<CheckedRow>> {
     rows.take(CHUNK_ROW_COUNT).collect()
@@ -109,9 +110,16 @@ async fn start_rows(
     rows: Vec<CheckedRow>,
     window: &mut VecDeque<Option<PendingTransfer>>,
 ) -> bool {
-    let mut is_sending = true;
-    for transfer in rows.iter().map(CheckedRow::to_transfer) {
-        let transfer = submission.get_terms().apply_to(transfer);
+    let (mut is_sending, configuration) = (true, submission.get_configuration());
+    let routing = get_routing(submission.get_client(), &configuration);
+    for row in rows {
+        if row.refusal.is_some() {
+            window.push_back(None);
+            continue;
+        }
+        // A long file can outlast the business day for which it was checked.
+        is_sending &= !row.has_moved(routing);
+        let transfer = submission.get_terms().apply_to(row.to_transfer());
         let pending = if is_sending { submission.start_transfer(transfer).await } else { None };
         is_sending = pending.is_some();
         if is_sending {
@@ -125,10 +133,11 @@ async fn start_rows(
 /// Resolves conflicts concurrently. While `is_sending`, each result restarts the timeout.
 async fn wait_for_results(
     submission: &Submission,
-    transfers: impl Iterator<Item = Option<PendingTransfer>>,
+    transfers: impl Iterator<Item = (&CheckedRow, Option<PendingTransfer>)>,
     mut is_sending: bool,
 ) -> Vec<TransferResult> {
-    let pending = stream::iter(transfers).map(|pending| submission.finish_transfer(pending));
+    let pending =
+        stream::iter(transfers).map(|(row, pending)| finish_row(submission, row, pending));
     let (mut pending, mut results) = (pending.buffered(CHUNK_ROW_COUNT), Vec::new());
     while let Some(result) = pending.next().await {
         is_sending &= !matches!(result, TransferResult::Unknown);
@@ -138,6 +147,20 @@ async fn wait_for_results(
         results.push(result);
     }
     results
+}
+
+async fn finish_row(
+    submission: &Submission,
+    row: &CheckedRow,
+    pending: Option<PendingTransfer>,
+) -> TransferResult {
+    if row.refusal.is_some() {
+        return Box::pin(row.find_earlier_result(submission))
+            .await
+            .unwrap_or(TransferResult::Unknown);
+    }
+    let result = submission.finish_transfer(pending).await;
+    compare_other_forms(submission, result, || row.list_forms(submission)).await
 }
 
 /// Explains a conflict with a settlement that has the values of `row`, and another transfer id.
@@ -173,11 +196,17 @@ impl<W: Write, F: FnMut()> OutcomeWriter<W, F> {
             }
             _ => Default::default(),
         };
+        // The row's bank may have moved to another member since it was paid.
+        let entry = result.get_entry().filter(|_| !matches!(result, TransferResult::Conflict(_)));
+        let paid = entry
+            .map(|x| x.get_first_entry().get_entry())
+            .filter(|x| x.get_role() == Role::Payment);
+        let creditor = paid.map_or(payment.creditor, |entry| entry.instruction.creditor);
         self.writer.write_record([
             &line.to_string(),
             &*escape_formula(reference),
             &payment.id.to_string(),
-            &payment.creditor.to_string(),
+            &creditor.to_string(),
             &payment.currency.format_amount(payment.amount),
             &payment.currency.code.to_string(),
             get_result_name(result),

@@ -1,7 +1,9 @@
 use std::{io::Cursor, sync::LazyLock};
 
 use pelham_iso20022::Payment;
-use pelham_types::{FaultBounds, derive_transfer_id, development::DevelopmentNetwork};
+use pelham_types::{
+    Configuration, FaultBounds, derive_transfer_id, development::DevelopmentNetwork,
+};
 
 use super::*;
 
@@ -24,7 +26,7 @@ fn check_bytes(bytes: impl Into<Vec<u8>>, has_intact_ids: bool) -> Result<Vec<Ch
     let mut columns = DeclaredColumns::default();
     let ignored = ["note", "a", "b", "c"].map(String::from);
     columns.declare_columns(&ignored, &["Name", "Empf\u{e4}nger"].map(String::from)).unwrap();
-    let defaults = CheckOptions::new(&CONFIGURATION, AccountId(0));
+    let defaults = CheckOptions::new((&*CONFIGURATION).into(), AccountId(0));
     let options = CheckOptions { has_intact_ids, declared_columns: &columns, ..defaults };
     let file =
         PaymentFile::check(Cursor::new(bytes.into()), &options).map_err(|x| x.to_string())?;
@@ -241,7 +243,7 @@ fn a_comma_before_three_zeros_is_ambiguous_in_a_file_with_semicolons() {
 
 #[test]
 fn the_operator_cannot_sign_a_file() {
-    let options = CheckOptions::new(&CONFIGURATION, pelham_types::OPERATOR);
+    let options = CheckOptions::new((&*CONFIGURATION).into(), pelham_types::OPERATOR);
     let result = PaymentFile::check(Cursor::new(format!("{HEADER}A-1,1,5,EUR\n")), &options);
     assert!(result.err().unwrap().to_string().contains("the debtor is the operator"));
 }
@@ -305,7 +307,7 @@ fn a_declaration_overrides_an_earlier_one_and_is_unambiguous() {
     assert!(declare_columns("iban", "IBAN").unwrap_err().contains("both as ignored"));
     assert!(declare_columns("Deadline", "iban").unwrap_err().contains("standard column"));
     declare_columns("column 1", "iban").and(declare_columns("IBAN", "name")).unwrap();
-    let defaults = CheckOptions::new(&CONFIGURATION, AccountId(0));
+    let defaults = CheckOptions::new((&*CONFIGURATION).into(), AccountId(0));
     let input = Cursor::new(format!(",Name,iban,{HEADER}0,Bob,DE89,A-1,1,5,EUR\n"));
     let file = PaymentFile::check(input, &CheckOptions { declared_columns: &columns, ..defaults });
     assert_eq!(file.unwrap().list_declared_columns(), [&["column 1", "iban"][..], &["Name"]]);
@@ -444,7 +446,7 @@ fn a_total_of_several_currencies_or_a_subtotal_is_no_payment() {
         let text = format!("{HEADER}{text}");
         let message = get_error(&*text);
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");
-        let defaults = CheckOptions::new(&CONFIGURATION, AccountId(0));
+        let defaults = CheckOptions::new((&*CONFIGURATION).into(), AccountId(0));
         let options = CheckOptions { may_have_totals: false, ..defaults };
         let is_accepted = PaymentFile::check(Cursor::new(text), &options).is_ok();
         assert_eq!(is_accepted, expected.ends_with("the sum"), "{expected}");

@@ -1,12 +1,14 @@
 //! A rejection means that no copy sent so far can settle, and that the request has changed nothing.
 
-use pelham_client::{Mode, Transfer, get_unix_time_ms};
+use pelham_client::{Mode, Transfer};
+use pelham_iso20022::Routing;
 use pelham_types::{
     AccountId, DirectoryEntry,
     IdElement::{EndToEndId, Uetr},
     OPERATOR, Operation, Outcome,
 };
 
+use crate::memory::START_TIME_MS;
 use crate::{
     examples::{CAMT056, PACS008, PACS028, UETR, name_original},
     fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, summarize_report},
@@ -46,7 +48,11 @@ fn overtake_message(
     let fixture = Fixture::new(Uetr);
     replace_entry(&fixture, Some(before));
     let configuration = fixture.access_chain(|chain| chain.get_configuration());
-    let original = PreparedMessage::new(&configuration, DEBTOR, &text.to_owned().into());
+    let original = PreparedMessage::new(
+        Routing::new(&configuration, START_TIME_MS),
+        DEBTOR,
+        &text.to_owned().into(),
+    );
     assert_eq!(summarize_report(&original.build_local_report()), "PDNG");
     replace_entry(&fixture, after);
     let answer = send_copy(&fixture, text);
@@ -61,7 +67,7 @@ fn resend_message(fixture: &Fixture, text: &str) -> String {
 #[test]
 fn a_copy_in_flight_never_settles_after_a_rejection_by_the_directory() {
     let [from_bank, to_bank] = ["BKAAZZ00", "BKABZZ00"].map(|bic| PACS008.replace(bic, "SAVEZZ00"));
-    let last_date = Some((get_unix_time_ms() / 86_400_000) as u32 - 1);
+    let last_date = Some((START_TIME_MS / 86_400_000) as u32 - 1);
     let build_ended = |member| DirectoryEntry { last_date, ..build_entry(member) };
     let limited = DirectoryEntry { payment_limits: vec![(EUR, 1)], ..build_entry(DEBTOR) };
     for (text, member, after, expected) in [
@@ -118,7 +124,7 @@ fn a_resolution_cancels_a_queued_payment_whose_creditor_bank_has_moved() {
 
 #[test]
 fn a_notice_is_delivered_once_although_its_receiver_has_moved() {
-    let today = (get_unix_time_ms() / 86_400_000) as u32;
+    let today = (START_TIME_MS / 86_400_000) as u32;
     let former = DirectoryEntry { last_date: Some(today - 1), ..build_entry(CREDITOR) };
     let current = DirectoryEntry { first_date: today, ..build_entry(AccountId(2)) };
     let request = PAIN013.replace("BKAAZZ00", "SAVEZZ00").replace("BKABZZ00", "BKAAZZ00");

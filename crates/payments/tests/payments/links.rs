@@ -1,6 +1,7 @@
 //! The transactions of a linked message get their statuses together, under the terms of one document.
 
 use pelham_client::{Transfer, TransferResult};
+use pelham_iso20022::Routing;
 use pelham_payments::{
     Ledger, LinkDocument,
     message::{MessageLink, PreparedMessage},
@@ -9,6 +10,7 @@ use pelham_types::{
     AccountId, DirectoryEntry, IdElement::Uetr, Kind, OPERATOR, Operation, derive_transfer_id,
 };
 
+use crate::memory::START_TIME_MS;
 use crate::{
     examples::{PACS008, UETR, add_element, build_message, combine_messages},
     fixture::{CREDITOR, DEBTOR, Fixture, summarize_report},
@@ -18,7 +20,11 @@ use crate::{
 fn submit_linked(fixture: &Fixture, message: &str, link: MessageLink) -> String {
     fixture.run_session(DEBTOR, async |session| {
         let bytes = message.to_owned().into();
-        let mut prepared = PreparedMessage::new(&session.get_configuration(), DEBTOR, &bytes);
+        let mut prepared = PreparedMessage::new(
+            Routing::new(&session.get_configuration(), START_TIME_MS),
+            DEBTOR,
+            &bytes,
+        );
         prepared.link_transactions(link);
         summarize_report(&prepared.settle_transactions(session).await)
     })

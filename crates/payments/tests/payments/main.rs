@@ -4,6 +4,7 @@
 
 mod answer_selection;
 mod answers;
+mod business_dates;
 mod controls;
 mod examples;
 mod final_answers;

@@ -3,6 +3,7 @@
 use std::{fmt, io::Cursor as ByteCursor};
 
 use pelham_client::{Cursor, Transfer, TransferResult};
+use pelham_iso20022::Routing;
 use pelham_iso20022::{
     References, format_ledger_reference, format_return_reference,
     pacs002::{Status, StatusReport, TransactionStatus},
@@ -17,6 +18,7 @@ use pelham_payments::{
 use pelham_types::{AccountId, CurrencyCode, IdElement, TransferId, derive_transfer_id};
 
 use crate::examples::format_agent;
+use crate::memory::START_TIME_MS;
 
 pub const EUR: CurrencyCode = CurrencyCode(*b"EUR");
 
@@ -198,7 +200,8 @@ impl Row {
             "id,creditor,amount,currency,payload\n{id},{creditor},{amount},EUR,{payload}\n"
         );
         let configuration = ledger.get_configuration();
-        let options = CheckOptions::new(&configuration, ledger.get_member());
+        let options =
+            CheckOptions::new(Routing::new(&configuration, START_TIME_MS), ledger.get_member());
         let file = PaymentFile::check(ByteCursor::new(text), &options).unwrap();
         file.iter_transfers().next().unwrap().unwrap()
     }
@@ -351,7 +354,11 @@ pub async fn send_message(
     is_resolution: bool,
 ) -> StatusReport {
     let configuration = ledger.get_configuration();
-    let mut prepared = PreparedMessage::new(&configuration, ledger.get_member(), &message.into());
+    let mut prepared = PreparedMessage::new(
+        Routing::new(&configuration, START_TIME_MS),
+        ledger.get_member(),
+        &message.into(),
+    );
     if is_resolution {
         prepared.expire_transactions();
     }

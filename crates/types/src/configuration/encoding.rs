@@ -29,6 +29,7 @@ enum Extension {
     Directory(Directory),
     EncryptionKeys(EncryptionKeys),
     TimeResetHeight(Height),
+    FirstDayHeight(Height),
 }
 
 impl Configuration {
@@ -48,6 +49,7 @@ impl Configuration {
             (!self.encryption_keys.is_empty())
                 .then(|| Extension::EncryptionKeys(self.encryption_keys.clone())),
             self.time_reset_height.map(Extension::TimeResetHeight),
+            self.first_day_height.map(Extension::FirstDayHeight),
         ];
         extensions.into_iter().flatten().collect()
     }
@@ -90,6 +92,7 @@ impl Configuration {
                 })?;
             }
             Extension::TimeResetHeight(height) => self.time_reset_height = Some(*height),
+            Extension::FirstDayHeight(height) => self.first_day_height = Some(*height),
             Extension::Cutovers(cutovers) => self.cutovers.clone_from(cutovers),
             Extension::Directory(directory) => self.directory = directory.clone(),
         }
@@ -112,6 +115,7 @@ impl Configuration {
             cutovers: Vec::new(),
             directory: Directory::default(),
             time_reset_height: None,
+            first_day_height: None,
             caches: Default::default(),
         })
     }
@@ -139,6 +143,7 @@ impl BorshSerialize for Configuration {
             cutovers: _,
             directory: _,
             time_reset_height: _,
+            first_day_height: _,
             caches: _,
         } = self;
         (network_name, height, currencies, members, operator_keys).serialize(writer)?;

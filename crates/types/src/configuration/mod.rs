@@ -76,6 +76,9 @@ pub struct Configuration {
     /// or later. Approvals sign it, because an earlier one's expiry time counts from a discarded time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_reset_height: Option<Height>,
+    /// The first height of the first business day, if the first cut-over was set under rule version 5 or later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_day_height: Option<Height>,
     /// The index of names, and the parts of the encoding.
     #[serde(skip)]
     pub caches: ConfigurationCaches,
@@ -159,6 +162,7 @@ impl Configuration {
             cutovers: Vec::new(),
             directory: Directory::default(),
             time_reset_height: None,
+            first_day_height: None,
             caches: ConfigurationCaches::default(),
         }
     }

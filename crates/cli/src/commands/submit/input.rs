@@ -11,13 +11,14 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use pelham_iso20022::MAX_MESSAGE_BYTES;
 use pelham_payments::{
-    PaymentTotals, Settler, find_duplicates,
+    PaymentTotals, Settler, Terms, find_duplicates,
     message::PreparedMessage,
+    payment_file::FileError,
     payment_file::{CheckOptions, PaymentFile},
 };
 use pelham_types::{IdElements, TransferId};
 
-use crate::{files::check_writable, output::start_spinner};
+use crate::{exit::Exit, files::check_writable, output::start_spinner, session::Session};
 
 /// A checked file.
 pub struct Input {
@@ -34,22 +35,28 @@ pub enum Content {
 }
 
 impl Input {
-    pub fn read(
+    pub async fn read(
+        session: &Session,
         path: &Path,
         output_directory: Option<&Path>,
-        options: &CheckOptions,
+        options: &CheckOptions<'_>,
     ) -> anyhow::Result<Self> {
         let _spinner = start_spinner(format!("checking {}", path.display()));
         let mut reader = BufReader::new(File::open(path)?);
         let (content, extension) = if is_xml(path, reader.fill_buf()?) {
             let mut bytes = Vec::new();
             reader.take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-            let message =
-                PreparedMessage::new(options.routing.configuration, options.signer, &bytes.into());
+            let message = PreparedMessage::new(options.routing, options.signer, &bytes.into());
             let is_receipt = message.build_local_report().is_receipt();
             (Content::Message(message), if is_receipt { "camt025.xml" } else { "pacs002.xml" })
         } else {
-            (Content::Table(PaymentFile::check(reader, options)?), "outcomes.csv")
+            let file = match PaymentFile::check(reader, options) {
+                Err(error) if session.require_configuration().is_ok() => {
+                    recover_file(session, error).await?
+                }
+                result => result?,
+            };
+            (Content::Table(file), "outcomes.csv")
         };
         // A pipe such as /dev/stdin has no directory of its own to write to.
         let directory = output_directory.or(path.parent().filter(|_| path.is_file()));
@@ -93,6 +100,17 @@ impl Input {
             }
         }
     }
+}
+
+/// Returns the file with `error`, if an earlier run has sent each of its invalid rows.
+async fn recover_file(session: &Session, error: FileError) -> anyhow::Result<PaymentFile> {
+    let settler = session.build_settler(session.options.read_timeout);
+    let terms = Terms { wait: Some(false), ..Terms::default() };
+    let result = error.recover_retried_file(|| settler.begin_submission().with_terms(terms)).await;
+    result.map_err(|error| match error {
+        FileError::UnconfirmedRows(_) => Exit::Unknown.wrap_error(error),
+        error => error.into(),
+    })
 }
 
 type IdIterator<'a> = Box<dyn Iterator<Item = io::Result<(TransferId, Option<u64>)>> + 'a>;

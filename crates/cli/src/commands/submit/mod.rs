@@ -88,16 +88,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         has_intact_ids: arguments.intact_ids || session.csv.intact_ids,
         may_have_totals: !(arguments.no_total_rows || session.csv.no_total_rows),
         declared_columns: &columns,
-        ..CheckOptions::new(session.get_configuration(), session.member)
+        ..CheckOptions::new(session.read_routing().await?, session.member)
     };
     let directory = arguments.output_directory.as_deref();
-    let mut inputs = (arguments.paths.iter())
-        .map(|path| {
-            Input::read(path, directory, &options)
-                .map_err(|error| session.qualify_refusal(error))
-                .with_context(|| format!("nothing was sent because of {}", path.display()))
-        })
-        .collect::<anyhow::Result<Vec<_>>>()?;
+    let mut inputs = Vec::new();
+    for path in &arguments.paths {
+        let input = (Input::read(&session, path, directory, &options).await)
+            .map_err(|error| session.qualify_refusal(error))
+            .with_context(|| format!("nothing was sent because of {}", path.display()))?;
+        inputs.push(input);
+    }
     let has_only_messages = inputs.iter().all(Input::is_message);
     let terms = arguments.terms.to_terms(has_only_messages)?;
     if arguments.linked || arguments.link.is_some() {
@@ -105,7 +105,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             has_only_messages,
             "only a message's transactions can be linked; use `pelham link`"
         );
-        link_messages(&session, &mut inputs, arguments.link.as_deref())?;
+        link_messages(&session, &options, &mut inputs, arguments.link.as_deref())?;
     }
     if arguments.check {
         let settler = session.build_settler(session.options.read_timeout);
@@ -132,12 +132,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 
 fn link_messages(
     session: &Session,
+    options: &CheckOptions,
     inputs: &mut [Input],
     link_file: Option<&Path>,
 ) -> anyhow::Result<()> {
     let read_link = |path: &Path| {
         let document = files::read_file(path, files::MAX_PROOF_BYTES)?;
-        parse_message_link(session.get_configuration(), session.member, &document)
+        parse_message_link(options.routing, session.member, &document)
             .map_err(|error| session.qualify_refusal(anyhow!(error.message)))
             .with_context(|| format!("nothing was sent because of {}", path.display()))
     };
@@ -152,8 +153,9 @@ fn link_messages(
 
 /// Gets the final outcome of each transaction of the message at `path`, without paying.
 pub async fn resolve_message(session: &Session, path: &Path) -> anyhow::Result<Exit> {
-    let options = CheckOptions::new(session.get_configuration(), session.member);
-    let mut inputs = [Input::read(path, None, &options)
+    let options = CheckOptions::new(session.read_routing().await?, session.member);
+    let mut inputs = [Input::read(session, path, None, &options)
+        .await
         .map_err(|error| session.qualify_refusal(error))
         .with_context(|| format!("cannot use {}", path.display()))?];
     let Content::Message(message) = &mut inputs[0].content else {

@@ -19,7 +19,14 @@ fn a_closed_day_has_certified_totals_and_a_numbered_statement_in_pages() {
         let end = format_time(local_ms).replace('Z', &format!("{offset_hours:+03}:00"));
         cluster.run_as(OPERATOR, &format!("cutover set --end {end}"))
     };
+    // A payment before the first day is in no day, and no later change alters its documents.
+    connector.post_body("/v1/transfers", build_transfer("EARLIER", 1, "5")).expect_json(200);
+    let read_item = || wait_for_items(&connector, "documents=true&direction=outgoing", 1).remove(0);
+    let earlier_item = read_item();
     set_cutover(HOUR_MS).expect_exit(0);
+    cluster.run_as(OPERATOR, "member rename --member 1 --name Renamed").expect_exit(0);
+    connector.get_path("/v1/directory").expect_json(200);
+    assert_eq!(read_item(), earlier_item);
     let transfers = ["A", "B", "C"].map(|id| build_transfer(id, 1, "10"));
     let results =
         connector.post_body("/v1/batches", json!({ "transfers": transfers })).expect_json(200);
@@ -27,6 +34,7 @@ fn a_closed_day_has_certified_totals_and_a_numbered_statement_in_pages() {
     let get_statement = |query: &str| connector.get_path(&format!("/v1/statement?{query}"));
     let report = get_statement("date=today&format=camt052").expect_text(200);
     assert!(validate_schema(&report).contains("<Cd>ITBD</Cd>"), "{report}");
+    assert_eq!(list_texts(&report, "Ntry/CdtDbtInd"), ["DBIT"; 3]);
 
     // The ledger refuses an end that has passed before the change is executed.
     let mut delays_ms = (0..).map(|exponent| 2000 << exponent);
@@ -40,7 +48,7 @@ fn a_closed_day_has_certified_totals_and_a_numbered_statement_in_pages() {
     assert_eq!(totals["sequence_number"], 1);
     let euros = &totals["totals"][0];
     assert_eq!((&euros["debit_count"], &euros["debit_sum"]), (&json!(3), &json!("30.00")));
-    assert_eq!(euros["closing_balance"], "999970.00");
+    assert_eq!(euros["closing_balance"], "999965.00");
     let events = wait_for_items(&connector, "events=true&direction=incoming", 1);
     assert_eq!([&events[0]["event"], &events[0]["business_date"]], ["day_totals", date]);
 

@@ -126,7 +126,13 @@ fn a_retry_keeps_its_outcome_after_its_banks_have_left_the_directory() {
     let link = json!({ "legs": [indirect, build_transfer("L-2", 2, "5")] }).to_string();
     write_files(&cluster, &[("link.json", &link)]);
     cluster.run_as(0, "link link.json").expect_exit(0);
+    let rows = "id,debtor,creditor,amount,currency,payload\nR-1,SAVEZZ00,1,7.00,EUR,rent\nR-2,,CREDZZ00,8.00,EUR,\n";
+    write_files(&cluster, &[("rows.csv", rows), ("new.csv", &rows.replace("R-2", "R-3"))]);
+    cluster.run_as(0, "submit rows.csv").expect_exit(0);
     cluster.run_as(OPERATOR, "directory change --remove CREDZZ00 --remove SAVEZZ00").expect_exit(0);
+    cluster.run_as(0, "submit rows.csv").expect_exit(0);
+    let error = cluster.run_as(0, "submit new.csv").expect_exit(2).stderr;
+    assert!(error.contains("line 3") && !error.contains("line 2"), "{error}");
     assert_eq!(cluster.run_as(0, arguments).expect_json(0)["already_settled"], true);
     cluster.run_as(0, &arguments.replace("I-1", "I-2")).expect_exit(2);
     let connector = TestConnector::start(&cluster, 0, "");
@@ -143,4 +149,48 @@ fn a_retry_keeps_its_outcome_after_its_banks_have_left_the_directory() {
     let response = connector.post_body("/v1/links", &link).expect_json(200);
     assert_eq!(list_fields(response["results"].as_array().unwrap(), "outcome"), ["settled"; 2]);
     connector.post_body("/v1/links", link.replace("L-2", "L-3")).expect_json(400);
+
+    // The identifier of the creditor is now a member's own, so a new payment has another payload.
+    cluster
+        .run_as(OPERATOR, "member rename --member 3 --name Harbor --bic CREDZZ00")
+        .expect_exit(0);
+    for command in [arguments, "submit rows.csv", "link link.json"] {
+        cluster.run_as(0, command).expect_exit(0);
+    }
+    connector.get_path("/v1/directory").expect_json(200);
+    let row = add_fields(build_transfer("R-2", 0, "8"), json!({ "creditor": "CREDZZ00" }));
+    for transfer in [&retry, &row] {
+        let result = connector.post_body("/v1/transfers", transfer).expect_json(200);
+        assert_eq!(
+            (&result["already_settled"], &result["transfer"]["creditor"]),
+            (&json!(true), &json!(1))
+        );
+    }
+    connector
+        .post_body("/v1/transfers", add_fields(row, json!({ "amount": "9" })))
+        .expect_json(409);
+    let response = connector.post_body("/v1/links", &link).expect_json(200);
+    assert_eq!(list_fields(response["results"].as_array().unwrap(), "outcome"), ["settled"; 2]);
+    wait_for_position(&cluster, 0, ["999955.00", "0.00"]);
+}
+
+#[test]
+#[ignore = "needs faketime on PATH"]
+fn a_wrong_clock_does_not_change_which_member_is_paid() {
+    let cluster = TestCluster::start();
+    let today = (pelham_client::get_unix_time_ms() / 86_400_000) as u32;
+    let [past, start, end, future] =
+        [today - 3, today - 2, today + 2, today + 3].map(pelham_iso20022::format_date);
+    let directory = format!(
+        "identifier,name,member,first_date,last_date\nCREDZZ00,Harbor,1,,{past}\n\
+         CREDZZ00,Harbor,2,{start},{end}\nCREDZZ00,Harbor,3,{future},\n"
+    );
+    write_files(&cluster, &[("directory.csv", &directory)]);
+    cluster.run_as(OPERATOR, "directory change --add directory.csv").expect_exit(0);
+    for (index, offset) in [(1, "-7d"), (2, "+7d")] {
+        let message = build_message(index, "UETR").replace("BKABZZ00", "CREDZZ00");
+        let report = crate::messages::submit_with_clock_offset(&cluster, &message, offset);
+        assert_eq!(summarize_report(&report), "ACSC");
+    }
+    wait_for_position(&cluster, 2, ["1000251.00", "0.00"]);
 }

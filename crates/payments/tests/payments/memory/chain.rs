@@ -31,7 +31,7 @@ use crate::requests::EUR;
 
 pub const MEMBER_COUNT: usize = 4;
 /// 2026-01-01, the ledger time at the start.
-const START_TIME_MS: u64 = 1_767_225_600_000;
+pub const START_TIME_MS: u64 = 1_767_225_600_000;
 /// The default lifetime of a bundle. Late copies can exceed it.
 const BUNDLE_LIFETIME_MS: u64 = 2000;
 

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
 pub use self::{
-    chain::{Chain, MEMBER_COUNT, Options, StoredEntry},
+    chain::{Chain, MEMBER_COUNT, Options, START_TIME_MS, StoredEntry},
     planted_bug::PlantedBug,
     session::{MAX_COPY_DELAY, MAX_READ_LAG, Session},
 };
