@@ -16,7 +16,7 @@
 
 use std::{collections::BTreeMap, future::ready, pin::pin, sync::Arc, time::Duration};
 
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, select_ok};
 use parking_lot::Mutex;
 use pelham_flow::{
     Verdict,
@@ -24,7 +24,7 @@ use pelham_flow::{
 };
 use pelham_types::{
     Partition, ValidatorIndex,
-    client_protocol::{ClientRequest, Cursor, ServerMessage},
+    client_protocol::{ClientRequest, Cursor, OBSERVER, ServerMessage},
 };
 use tokio::{
     sync::mpsc,
@@ -128,7 +128,12 @@ async fn prove_configuration(
     validator: Option<ValidatorIndex>,
 ) -> Result<(), ReadError> {
     let height = page.entries.last().map_or(0, |entry| entry.get_header().height);
-    reader.prove_height(height, validator).await
+    if validator.is_some() || reader.endpoint.options.observer_address.is_none() {
+        return reader.prove_height(height, validator).await;
+    }
+    // The observer serves a stream while no validator answers, but it must not be able to stall one.
+    let proofs = [Some(OBSERVER), None].map(|source| Box::pin(reader.prove_height(height, source)));
+    select_ok(proofs).await.map(drop)
 }
 
 /// Returns `validator_order`, which starts with the own validator, with the primary of `partition` first.
