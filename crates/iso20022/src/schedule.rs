@@ -56,6 +56,8 @@ pub(crate) struct Period {
     pub settlement_date: Option<Date>,
     starts: Vec<Start>,
     deadline: Option<(u64, String)>,
+    /// The end of the time for an instant payment's answer.
+    answer_deadline: Option<(u64, String)>,
 }
 
 #[derive(Clone, Debug)]
@@ -76,7 +78,7 @@ struct Limit {
     /// Whether the time is `24:00:00`.
     is_end_of_day: bool,
     zone: Option<TimeZone>,
-    /// Added to the stated time.
+    /// Added to the stated time. Only the deadline for an answer has it.
     delay_ms: u64,
 }
 
@@ -147,16 +149,16 @@ impl Schedule {
             let date = limit.date.and_then(|date| count_days(date).try_into().ok());
             resolve(limit).map(|(time_ms, description)| Start { time_ms, description, date })
         };
+        let resolve_deadline = |is_for_answer: bool| -> Result<_, Rejection> {
+            let limits =
+                self.deadlines.iter().filter(|limit| (limit.delay_ms > 0) == is_for_answer);
+            Ok(limits.map(resolve).collect::<Result<Vec<_>, _>>()?.into_iter().min())
+        };
         Ok(Period {
             settlement_date: self.settlement_date,
             starts: self.starts.iter().map(resolve_start).collect::<Result<_, _>>()?,
-            deadline: self
-                .deadlines
-                .iter()
-                .map(resolve)
-                .collect::<Result<Vec<_>, _>>()?
-                .into_iter()
-                .min(),
+            deadline: resolve_deadline(false)?,
+            answer_deadline: resolve_deadline(true)?,
         })
     }
 
@@ -187,6 +189,11 @@ impl Period {
         }
     }
 
+    /// Returns whether there was a deadline for an answer.
+    pub fn remove_answer_deadline(&mut self) -> bool {
+        self.answer_deadline.take().is_some()
+    }
+
     fn find_latest_start(&self) -> Option<&Start> {
         self.starts.iter().max_by_key(|start| (start.time_ms, &start.description))
     }
@@ -198,7 +205,7 @@ impl Period {
 
     /// Checks that `now_ms` is within the period, and returns its end in Unix milliseconds.
     pub fn check_time(&self, now_ms: u64) -> Result<Option<u64>, Rejection> {
-        match (self.find_latest_start(), &self.deadline) {
+        match (self.find_latest_start(), self.deadline.iter().chain(&self.answer_deadline).min()) {
             (Some(Start { time_ms, description, .. }), _) if *time_ms > now_ms => {
                 let detail = format!("{description} is in the future; submit it again then");
                 Err(Rejection::new(Reason::InvalidDate, detail))
@@ -206,7 +213,7 @@ impl Period {
             (_, Some((deadline_ms, description))) if *deadline_ms < now_ms => {
                 Err(Rejection::new(Reason::DeadlinePassed, format!("{description} has passed")))
             }
-            (_, deadline) => Ok(deadline.as_ref().map(|(deadline_ms, _)| *deadline_ms)),
+            (_, deadline) => Ok(deadline.map(|(deadline_ms, _)| *deadline_ms)),
         }
     }
 }

@@ -193,6 +193,11 @@ impl Transaction {
             let detail = format!("SttlmAcct is not the ledger account {}; omit it", accounts[0]);
             return Err(Rejection::new(Reason::UnknownAccount, detail));
         }
+        self.check_time(now_ms)
+    }
+
+    /// Checks only the start and the deadline, like [`Self::check_conditions`].
+    pub fn check_time(&self, now_ms: u64) -> Result<Option<u64>, Rejection> {
         self.period.as_ref().map_err(Rejection::clone)?.check_time(now_ms)
     }
 
@@ -228,6 +233,11 @@ impl Transaction {
     /// Lets the transaction start with the business day that has its stated date, if that opens before midnight.
     pub fn apply_cutovers(&mut self, configuration: &Configuration) {
         self.period.iter_mut().for_each(|period| period.apply_cutovers(configuration));
+    }
+
+    /// Removes the deadline that follows from an instant payment's `AccptncDtTm`, and returns whether it had one.
+    pub fn remove_answer_deadline(&mut self) -> bool {
+        self.period.as_mut().is_ok_and(Period::remove_answer_deadline)
     }
 
     /// Returns the Unix time before which the transaction must not settle, or 0.

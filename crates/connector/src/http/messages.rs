@@ -264,6 +264,9 @@ async fn settle_message(
         let routing = get_routing(&owner.client, configuration);
         let mut message =
             run_cpu_job(bytes.len(), || PreparedMessage::new(routing, member, &bytes));
+        if let Purpose::Submit { terms, .. } = purpose {
+            message.select_mode(terms.mode);
+        }
         match (purpose, &link) {
             (Purpose::Resolve, _) => message.expire_transactions(),
             (_, Some(link)) => message.link_transactions(link.clone()),

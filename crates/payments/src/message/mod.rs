@@ -133,6 +133,14 @@ impl PreparedMessage {
         }
     }
 
+    /// States the `mode` of the submission's [`Terms`](crate::Terms). Only in two phases does an instant
+    /// payment end 20 s after its `AccptncDtTm`.
+    pub fn select_mode(&mut self, mode: Option<crate::SettlementMode>) {
+        if mode.is_some_and(|mode| mode != crate::SettlementMode::TwoPhase) {
+            self.transactions.iter_mut().for_each(PreparedTransaction::remove_answer_deadline);
+        }
+    }
+
     /// Makes all transactions of a credit transfer settle together or not at all. Any other message is
     /// rejected.
     pub fn link_transactions(&mut self, link: MessageLink) {

@@ -66,6 +66,7 @@ pub(super) fn prepare_transactions(
             payment: payment.ok(),
             payload: payload.unwrap_or_default(),
             validity,
+            checked_at_ms: now_ms,
             is_resolution: false,
         }
     });

@@ -34,6 +34,8 @@ pub(super) struct PreparedTransaction {
     pub payload: Bytes,
     /// The Unix time after which it must not settle, or why it may not be sent.
     pub validity: Result<Option<u64>, Rejection>,
+    /// The local time of that check.
+    pub checked_at_ms: u64,
     /// Whether a copy may have passed the failed check under another directory.
     pub directory_role: DirectoryRole,
     /// The start of the business day by whose directory it is routed, or 0 if it names only members.
@@ -48,12 +50,24 @@ impl PreparedTransaction {
     /// Makes the transaction close its id, if it is valid or if time or a configuration can make it so.
     pub fn convert_to_resolution(&mut self) {
         use Reason::{InvalidDate, UnknownCreditor, UnknownCurrency};
+        // A copy may be in flight in another mode.
+        self.remove_answer_deadline();
         let is_reversible = matches!(
             self.get_reason(),
             None | Some(InvalidDate | UnknownCreditor | UnknownCurrency)
         );
         self.is_resolution = !self.transaction.is_advice()
             && (is_reversible || self.directory_role != DirectoryRole::None);
+    }
+
+    /// Checks the transaction again as one that awaits no answer.
+    pub fn remove_answer_deadline(&mut self) {
+        if self.transaction.remove_answer_deadline()
+            && matches!(self.get_reason(), None | Some(Reason::DeadlinePassed))
+            && !self.payload.is_empty()
+        {
+            self.validity = self.transaction.check_time(self.checked_at_ms);
+        }
     }
 
     fn get_reason(&self) -> Option<Reason> {

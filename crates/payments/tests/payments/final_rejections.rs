@@ -10,7 +10,7 @@ use pelham_types::{
 
 use crate::memory::START_TIME_MS;
 use crate::{
-    examples::{CAMT056, PACS008, PACS028, UETR, name_original},
+    examples::{CAMT056, PACS008, PACS028, UETR, add_element, name_original},
     fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, summarize_report},
     memory::Options,
     open_payments::{open_payment, submit_transfer},
@@ -185,4 +185,34 @@ fn a_status_request_gets_no_final_status_that_a_later_registration_changes() {
         DEBTOR,
         [PACS008, PACS028].map(|text| (text.into(), "RJCT AM05 ORIGINAL-RJCT-AB03")),
     );
+}
+
+#[test]
+fn the_time_limit_of_an_instant_payment_applies_only_in_two_phases() {
+    use pelham_payments::SettlementMode::{Immediate, TwoPhase};
+    let instrument = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt";
+    let instant = PACS008.replace("<IntrBkSttlmAmt", instrument);
+    let late = add_element(&instant, "<AccptncDtTm>2020-01-01T00:00:00Z</AccptncDtTm>");
+    let expired = add_element(
+        &late,
+        "<SttlmTmReq><RjctTm>00:00:00Z</RjctTm></SttlmTmReq><IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt>",
+    );
+    let fixture = Fixture::new(Uetr);
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    for (text, mode, expected) in [
+        (&late, None, "RJCT TM01"),
+        (&late, Some(TwoPhase), "RJCT TM01"),
+        (&late, Some(Immediate), "PDNG"),
+        (&expired, Some(Immediate), "RJCT TM01"),
+    ] {
+        let mut message = PreparedMessage::new(
+            Routing::new(&configuration, START_TIME_MS),
+            DEBTOR,
+            &text.to_owned().into(),
+        );
+        message.select_mode(mode);
+        assert_eq!(summarize_report(&message.build_local_report()), expected, "{mode:?}");
+    }
+    // An immediate copy may be in flight, so a resolution closes the id.
+    assert_eq!(fixture.resolve_message(DEBTOR, &late), "RJCT AB03");
 }

@@ -100,6 +100,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     }
     let has_only_messages = inputs.iter().all(Input::is_message);
     let terms = arguments.terms.to_terms(has_only_messages)?;
+    for input in &mut inputs {
+        if let Content::Message(message) = &mut input.content {
+            message.select_mode(terms.mode);
+        }
+    }
     if arguments.linked || arguments.link.is_some() {
         ensure!(
             has_only_messages,
