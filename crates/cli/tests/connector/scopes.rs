@@ -1,8 +1,11 @@
 //! A token reaches only the routes of its scopes, and a health check needs none.
 
+use pelham_config::{load_secret, save_secret};
+use pelham_types::ClientKeys;
 use serde_json::json;
 
 use crate::{
+    PACS008, UETR,
     files::read_file,
     process::{Response, TestConnector},
     support::{TestCluster, wait_until},
@@ -61,6 +64,37 @@ fn a_metrics_token_reads_no_payment() {
             .run_as(0, &format!("connector --scoped-token-file {value}"))
             .expect_error(2, expected);
     }
+}
+
+#[test]
+fn a_read_token_rejects_no_payment() {
+    let cluster = TestCluster::start();
+    let debtor = TestConnector::start(&cluster, 0, "");
+    let reserve_path = "/v1/iso20022?mode=two_phase&timeout_ms=600000&wait=false";
+    assert!(debtor.post_body(reserve_path, PACS008).expect_text(200).contains("ACSP"));
+    // The creditor loses the key of the payload.
+    cluster.run_as(1, "key rotate").expect_exit(0);
+    let key_file = cluster.get_path("cluster/members/1/client.key");
+    let keys: ClientKeys = load_secret(&key_file).unwrap();
+    save_secret(&key_file, &ClientKeys::from(keys.get_current().clone())).unwrap();
+    let arguments = "--scoped-token-file read=read --scoped-token-file submit=submit";
+    let mut creditor = TestConnector::start(&cluster, 1, arguments);
+    let build_header = |name| format!("Bearer {}", read_file(&cluster, name).trim());
+
+    creditor.authorization = build_header("read");
+    let reservation = debtor.get_path(&format!("/v1/transfers/{UETR}")).expect_json(200);
+    let height = &reservation["height"];
+    let list_path = format!("/v1/transfers?open=true&payloads=true&cursor={height}");
+    let item = wait_until("the reservation is listed", || {
+        creditor.get_path(&list_path).expect_json(200)["transfers"].get(0).cloned()
+    });
+    assert_eq!(item["payload_error"], "missing_key");
+
+    // The stream's rejection would have preceded this one, with AB09.
+    creditor.authorization = build_header("submit");
+    let answer = json!({ "debtor": 0, "id": UETR, "answer": "reject", "reason": "AC04" });
+    let body = creditor.post_body("/v1/answers", json!({ "answers": [answer] })).expect_text(200);
+    assert!(body.contains("AC04"), "{body}");
 }
 
 #[test]

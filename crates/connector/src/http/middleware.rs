@@ -92,10 +92,11 @@ fn check_request(
     }
     let result = caller.authenticate_request(request.headers());
     let result = result.map_err(|x| Box::new(refuse_credentials(x))).and_then(|token| {
-        record.record_token(token.name);
+        let scopes = token.scopes;
+        record.record_token(token);
         match access {
-            Some(Access::Scope(scope)) if !token.scopes.contains(scope) => {
-                Err(refuse_scope(request, scope, token.scopes).into())
+            Some(Access::Scope(scope)) if !scopes.contains(scope) => {
+                Err(refuse_scope(request, scope, scopes).into())
             }
             // Without an access rule there is no route, and the answer is 404 or 405.
             _ => Ok(request),

@@ -13,7 +13,7 @@ use axum::{
 use pelham_iso20022::{Reason, Rejection, pacs002::Status};
 use pelham_payments::{OutcomeCounts, settlement::shorten_message};
 
-use super::metrics::Metrics;
+use super::{metrics::Metrics, scope::Scope, token::Token};
 
 /// The conventional status for a caller that disconnected before the response.
 const DISCONNECTED_STATUS: (u16, &str) = (499, "499");
@@ -30,7 +30,7 @@ pub(super) struct RequestRecord {
     path: String,
     route: Option<&'static str>,
     status: OnceLock<StatusCode>,
-    token_name: OnceLock<Arc<str>>,
+    token: OnceLock<Token>,
     /// The first transfer's or the message's id, and the outcomes.
     submission: OnceLock<(String, OutcomeCounts)>,
 }
@@ -52,13 +52,18 @@ impl RequestRecord {
             path: shorten_message(request.uri().path().into()),
             route,
             status: OnceLock::new(),
-            token_name: OnceLock::new(),
+            token: OnceLock::new(),
             submission: OnceLock::new(),
         }
     }
 
-    pub fn record_token(&self, name: Arc<str>) {
-        self.token_name.set(name).ok();
+    pub fn record_token(&self, token: Token) {
+        self.token.set(token).ok();
+    }
+
+    /// Returns whether the request's token has `scope`, for a handler that needs more than its route's.
+    pub fn has_scope(&self, scope: Scope) -> bool {
+        self.token.get().is_some_and(|token| token.scopes.contains(scope))
     }
 
     pub fn record_status(&self, status: StatusCode) {
@@ -109,7 +114,7 @@ impl Drop for RequestRecord {
         tracing::info!(
             target: "pelham_connector::request",
             peer = %self.peer,
-            token = self.token_name.get().map(|name| &**name),
+            token = self.token.get().map(|token| &*token.name),
             method,
             path = self.path,
             status,

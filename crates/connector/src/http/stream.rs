@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use axum::{Json, body::Body, extract::State, http::HeaderMap, response::IntoResponse};
+use axum::{Extension, Json, body::Body, extract::State, http::HeaderMap, response::IntoResponse};
 use base64::{
     Engine,
     engine::{Simd, general_purpose::PAD},
@@ -38,8 +38,8 @@ use tokio::{
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    Service, error::ApiError, extract::Query, response::ResponsePermit, views::TransferView,
-    worker::get_stream_runtime,
+    Service, error::ApiError, extract::Query, request_log::RequestRecord, response::ResponsePermit,
+    scope::Scope, views::TransferView, worker::get_stream_runtime,
 };
 
 const DEFAULT_WAIT_MS: u64 = 5000;
@@ -106,6 +106,9 @@ pub(super) struct StreamQuery {
     /// How long to wait for a transfer before returning only a cursor. The default is 5000.
     #[param(maximum = 60_000)]
     wait_ms: Option<u64>,
+    /// Whether the token has the scope `submit`. It is part of the key under which polls share a reader.
+    #[serde(skip)]
+    may_reject: bool,
 }
 
 /// Consecutive transfers. None of the member's matching transfers before `next_cursor` is missing.
@@ -182,8 +185,10 @@ pub(super) struct IdleReaders(Mutex<VecDeque<(PageReader, Instant)>>);
 )]
 pub(super) async fn list_transfers(
     State(service): State<Arc<Service>>,
-    Query(query): Query<StreamQuery>,
+    Query(mut query): Query<StreamQuery>,
+    Extension(record): Extension<Arc<RequestRecord>>,
 ) -> Result<(ResponsePermit, Json<Page>), ApiError> {
+    query.may_reject = record.has_scope(Scope::Submit);
     let permit = service.admission.reserve_bulk_read()?;
     let read = read_page(Arc::clone(&service), query.clone());
     // `latest` means another cursor in each request.
@@ -239,8 +244,10 @@ async fn read_page(service: Arc<Service>, query: StreamQuery) -> Result<Page, Ap
 pub(super) async fn stream_transfers(
     State(service): State<Arc<Service>>,
     Query(mut query): Query<StreamQuery>,
+    Extension(record): Extension<Arc<RequestRecord>>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
+    query.may_reject = record.has_scope(Scope::Submit);
     if let Some(id) = headers.get("last-event-id") {
         query.cursor = Some(String::from_utf8_lossy(id.as_bytes()).into());
     }
@@ -404,7 +411,7 @@ impl PageReader {
     }
 
     /// Moves the next page of the stream to `transfers`, and rejects the reservations whose payloads the
-    /// bank does not get.
+    /// bank does not get, if the token may answer them.
     async fn read_page(&mut self) -> Result<(), ReadError> {
         if self.page.is_empty() {
             self.page = self.stream.next_page().await?.into();
@@ -425,7 +432,8 @@ impl PageReader {
                 ),
                 None => None,
             };
-            settler.handle_streamed_entry(&entry, checked.as_ref());
+            settler
+                .handle_streamed_entry(&entry, checked.as_ref().filter(|_| self.query.may_reject));
             self.page.pop_front();
             // A withheld payload is checked again if its payment settles.
             let is_kept = |x: &&CheckedContent| {
