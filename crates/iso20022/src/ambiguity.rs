@@ -12,7 +12,7 @@ use xmlparser::{Token, Tokenizer};
 use crate::{
     Rejection,
     amounts::parse_decimal,
-    document::get_text,
+    document::{SECOND_DECLARATION, get_text},
     envelope::Envelope,
     message_type::MessageType,
     reason::reject_malformed,
@@ -42,10 +42,7 @@ pub(crate) fn check_payment_message(
 ) -> Result<(), Rejection> {
     envelope.check_content()?;
     let (document, message_type) = (envelope.body.get_document(), envelope.message_type);
-    let bytes = document.get_input_text().as_bytes();
-    let encoding = find_declared_encoding(bytes).filter(|x| !may_hide_markup(x, bytes));
-    let encoding = encoding
-        .ok_or_else(|| reject_malformed("the XML declaration must name the encoding UTF-8"))?;
+    let is_utf8 = check_declarations(document.get_input_text())?;
     let reference_names = match values {
         CheckedValues::Amounts => &[],
         CheckedValues::Selectors(names) => names,
@@ -68,7 +65,7 @@ pub(crate) fn check_payment_message(
         let is_amount = amount_names.contains(&name);
         if (is_selector || values == CheckedValues::All) && is_interrupted(element) {
             Some("has a comment, a processing instruction or a CDATA section beside its value")
-        } else if is_selector && encoding != UTF_8 && !source.is_ascii() {
+        } else if is_selector && !is_utf8 && !source.is_ascii() {
             Some("is not ASCII, so the XML declaration must name the encoding UTF-8")
         } else if is_amount && has_several_amounts(element) {
             Some("has a second number, or a second Ccy attribute")
@@ -83,12 +80,27 @@ pub(crate) fn check_payment_message(
     })
 }
 
+/// Checks the XML declaration, and a second one after `AppHdr`, which a reader of the `Document` alone obeys.
+/// Returns whether each is read as UTF-8.
+fn check_declarations(text: &str) -> Result<bool, Rejection> {
+    let second = memmem::find(text.as_bytes(), SECOND_DECLARATION.as_bytes()).map(|x| &text[x..]);
+    if second.and_then(|x| x[1..].split("?>").next()).is_some_and(|x| x.contains(['<', '>'])) {
+        return Err(reject_malformed("the XML declaration after AppHdr contains markup"));
+    }
+    [text].into_iter().chain(second).map(str::as_bytes).try_fold(true, |is_utf8, bytes| {
+        let encoding = find_declared_encoding(bytes).filter(|x| !may_hide_markup(x, bytes));
+        let encoding = encoding
+            .ok_or_else(|| reject_malformed("the XML declaration must name the encoding UTF-8"))?;
+        Ok(is_utf8 && encoding == UTF_8)
+    })
+}
+
 /// Returns the encoding in the XML declaration of `text`, unless it is unknown or has other bytes for an ASCII
 /// character. Many programs declare UTF-16 for UTF-8.
 pub(crate) fn find_declared_encoding(text: &[u8]) -> Option<&'static Encoding> {
     let find_label = || {
         let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
-        let declaration = text.strip_prefix(b"<?xml")?.split(|byte| *byte == b'>').next()?;
+        let declaration = text.strip_prefix(b"<?xml")?.split(|byte| b"<>".contains(byte)).next()?;
         let attribute = &declaration[memmem::find(declaration, b"encoding")?..];
         attribute.split(|byte| matches!(byte, b'"' | b'\'')).nth(1)
     };

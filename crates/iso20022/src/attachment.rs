@@ -1,50 +1,96 @@
 //! Finds what a creditor could read as a payment message in any payload.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, fmt};
 
-use memchr::{memchr, memmem, memrchr};
-use serde::Deserialize;
+use memchr::{memchr_iter, memmem, memrchr};
+use serde::{
+    Deserializer,
+    de::{IgnoredAny, MapAccess, Visitor},
+};
 use serde_json::Value;
 
 use crate::ambiguity::find_declared_encoding;
 
 const AMOUNT_NAME: &[u8] = b"IntrBkSttlmAmt";
 
-/// The object in which [`Parties`](crate::Parties) puts the debtor's payload.
-#[derive(Deserialize)]
-struct Wrapper {
-    #[serde(default)]
-    payload: Value,
+/// Collects each text under the name `payload`, in which [`Parties`](crate::Parties) puts the debtor's payload.
+/// Some JSON decoders ignore a name's letter case.
+struct PayloadFields;
+
+impl<'de> Visitor<'de> for PayloadFields {
+    type Value = Vec<String>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        let mut texts = Vec::new();
+        while let Some(name) = map.next_key::<String>()? {
+            if !name.eq_ignore_ascii_case("payload") {
+                map.next_value::<IgnoredAny>()?;
+            } else if let Value::String(text) = map.next_value()? {
+                texts.push(text);
+            }
+        }
+        Ok(texts)
+    }
 }
 
 /// Returns the text in the field `payload` of a JSON object, or the XML with a settlement amount inside other
-/// text, or else all of `payload`. Returns `None` for malformed JSON in which a lenient reader may find an amount.
+/// text, or else all of `payload`. Returns `None` for ambiguous JSON in which a lenient reader may find an amount.
 pub(crate) fn extract_message(payload: &[u8]) -> Option<Cow<'_, [u8]>> {
     let start = payload.strip_prefix("\u{feff}".as_bytes()).unwrap_or(payload).trim_ascii_start();
     match start.first() {
         Some(b'<') => Some(payload.into()),
-        Some(b'{') => match serde_json::from_slice(start) {
-            Ok(Wrapper { payload: Value::String(text) }) => {
-                Some(trim_to_markup(text.as_bytes()).to_vec().into())
+        Some(b'{') => match parse_payload_fields(start).as_deref() {
+            Some([]) => Some(payload.into()),
+            Some([text]) => Some(trim_to_markup(text.as_bytes()).to_vec().into()),
+            _ => {
+                let text = decode_ascii_escapes(start);
+                let is_wrapper = text.len() < start.len()
+                    || contains_bytes(&text.to_ascii_lowercase(), b"\"payload\"");
+                (!is_wrapper || !contains_bytes(&text, AMOUNT_NAME))
+                    .then(|| trim_to_markup(payload).into())
             }
-            Ok(_) => Some(payload.into()),
-            Err(_) if contains_bytes(start, b"\"payload\"") || contains_bytes(start, b"\\u00") => {
-                let may_have_amount =
-                    [AMOUNT_NAME, b"\\u00"].iter().any(|x| contains_bytes(start, x));
-                (!may_have_amount).then_some(payload.into())
-            }
-            Err(_) => Some(trim_to_markup(payload).into()),
         },
         Some(b'[' | b'"') if serde_json::from_slice::<Value>(start).is_ok() => Some(payload.into()),
         _ => Some(trim_to_markup(payload).into()),
     }
 }
 
+fn parse_payload_fields(json: &[u8]) -> Option<Vec<String>> {
+    let mut deserializer = serde_json::Deserializer::from_slice(json);
+    let texts = deserializer.deserialize_map(PayloadFields).ok()?;
+    deserializer.end().is_ok().then_some(texts)
+}
+
+/// Replaces each JSON escape from `\u0000` to `\u007f` with its character.
+fn decode_ascii_escapes(mut json: &[u8]) -> Vec<u8> {
+    let mut text = Vec::with_capacity(json.len());
+    while let [first, rest @ ..] = json {
+        let digits = json.strip_prefix(b"\\u00").and_then(|x| str::from_utf8(x.get(..2)?).ok());
+        let character = digits.and_then(|x| u8::from_str_radix(x, 16).ok()).filter(u8::is_ascii);
+        text.push(character.unwrap_or(*first));
+        json = if character.is_some() { &json[r"\u0000".len()..] } else { rest };
+    }
+    text
+}
+
 /// Omits the text around the tags, if one of them is that of a settlement amount.
 fn trim_to_markup(text: &[u8]) -> &[u8] {
-    let range = memchr(b'<', text).zip(memrchr(b'>', text));
-    let markup = range.and_then(|(start, end)| text.get(start..=end));
-    markup.filter(|markup| contains_bytes(markup, b"IntrBkSttlmAmt>")).unwrap_or(text)
+    // An address such as `<1@bank.example>` in a MIME header is no tag.
+    let is_tag = |index: &usize| {
+        let name =
+            text[index + 1..].split(|x| x.is_ascii_whitespace() || b"<>/".contains(x)).next();
+        name.is_some_and(|name| !name.contains(&b'@') || name.starts_with(b"!"))
+    };
+    let has_amount = |markup: &&[u8]| {
+        memmem::find_iter(markup, AMOUNT_NAME)
+            .any(|index| markup[index + AMOUNT_NAME.len()..].trim_ascii_start().starts_with(b">"))
+    };
+    let range = memchr_iter(b'<', text).find(is_tag).zip(memrchr(b'>', text));
+    range.and_then(|(start, end)| text.get(start..=end)).filter(has_amount).unwrap_or(text)
 }
 
 /// Returns whether another XML parser may find a settlement amount in `payload`, also in another encoding or
@@ -65,7 +111,7 @@ pub(crate) fn may_state_amount(payload: &[u8]) -> bool {
                 definitions[index + b"!ENTITY".len()..].trim_ascii_start().starts_with(b"%")
             })
     };
-    find_declared_encoding(&text).is_none()
+    memmem::find_iter(&text, b"<?xml").any(|x| find_declared_encoding(&text[x..]).is_none())
         || contains_bytes(&text, AMOUNT_NAME)
         || memmem::find(&text, b"!ENTITY").is_some_and(|index| hides_names(&text[index..]))
 }

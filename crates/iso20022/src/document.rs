@@ -2,17 +2,21 @@
 
 use std::{borrow::Cow, ops::Range};
 
+use encoding_rs::UTF_8;
 use memchr::memmem;
 use pelham_crypto::{Digest, hash_bytes};
 use xmlparser::{ElementEnd, Token, Tokenizer};
 
-use crate::{MessageError, tree::Node};
+use crate::{MessageError, ambiguity::find_declared_encoding, tree::Node};
 
 /// The largest message: 100,000 transactions of 2.6 KB.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// Every transaction copies the values of the headers.
 const MAX_VALUE_LENGTH: usize = 512;
+
+/// The start of the processing instruction that replaces a second XML declaration.
+pub(crate) const SECOND_DECLARATION: &str = "<?xml-declaration ";
 
 /// Returns the text for [`Document::parse`](crate::tree::Document::parse).
 pub(crate) fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, MessageError> {
@@ -24,14 +28,24 @@ pub(crate) fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, MessageError> {
 }
 
 /// Puts a leading `AppHdr` and all that follows it into one `Envelope` element, and omits a second XML
-/// declaration after the header. Any other text is returned unchanged.
+/// declaration after the header. One that could change what a reader finds becomes a [`SECOND_DECLARATION`]. Any
+/// other text is returned unchanged.
 pub(crate) fn add_common_root(text: &str) -> Cow<'_, str> {
     let Some(header) = find_leading_header(text) else { return text.into() };
     let rest = &text[header.end..];
     let (spacing, rest) = rest.split_at(rest.len() - rest.trim_ascii_start().len());
     let declaration = rest.strip_prefix("<?xml ").and_then(|rest| rest.split_once("?>"));
-    let rest = declaration.map_or(rest, |(_, rest)| rest);
-    [&text[..header.start], "<Envelope>", &text[header], spacing, rest, "</Envelope>"]
+    let (start, rest) = match declaration {
+        Some((content, document))
+            if !content.contains(['<', '>'])
+                && find_declared_encoding(rest.as_bytes()) == Some(UTF_8) =>
+        {
+            ("", document)
+        }
+        Some(_) => (SECOND_DECLARATION, &rest["<?xml ".len()..]),
+        None => ("", rest),
+    };
+    [&text[..header.start], "<Envelope>", &text[header], spacing, start, rest, "</Envelope>"]
         .concat()
         .into()
 }

@@ -234,7 +234,7 @@ fn resolve_amount(
     Some((currency.code, parse_amount(text, currency, Notation::XmlDecimal).ok()?))
 }
 
-fn parse_location(text: &str) -> Option<Cursor> {
+pub(crate) fn parse_location(text: &str) -> Option<Cursor> {
     let (height, position) = text.split_once('-')?;
     let location = Cursor { height: height.parse().ok()?, position: position.parse().ok()? };
     (location.height > 0 && format_ledger_reference(location) == text).then_some(location)

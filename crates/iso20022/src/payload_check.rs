@@ -21,9 +21,10 @@ use crate::{
     attachment::{extract_message, may_state_amount},
     bank_references::select_transaction,
     derive_return_id,
-    document::{decode_text, get_text},
+    document::{decode_text, find_text, get_text},
     envelope::Envelope,
     message_type::MessageType,
+    original::parse_location,
     tree::{Document, Node},
 };
 
@@ -190,7 +191,10 @@ impl PayloadContext<'_> {
 
     fn check_sender(&self, envelope: &Envelope, element: Node) -> Result<(), Contradiction> {
         let agents = parse_agents(envelope, element).ok_or(Contradiction::Structure)?;
-        let is_misdirected = agents.misdirects_answer(self.configuration, self.entry);
+        // An answer that repeats this as a location would select a payment of the debtor's bank.
+        let location = find_text(element, "PmtId/ClrSysRef").and_then(|x| parse_location(&x));
+        let is_misdirected = agents.misdirects_answer(self.configuration, self.entry)
+            || (location.is_some() && agents.is_forwarded(self.configuration, self.entry));
         if is_misdirected { Err(Contradiction::Sender) } else { Ok(()) }
     }
 }

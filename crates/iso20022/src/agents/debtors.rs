@@ -2,9 +2,9 @@
 //!
 //! An id is unique only for its debtor, so an answer that reaches another member could select another payment.
 //! The two are read at different times and by different members' rules, so neither side resolves an agent to one
-//! member. An answer to a member searches each that has one of the agent's identifiers, and a payment whose sender
-//! would then miss it is withheld. An answer to any other bank searches all members, so that no change of the
-//! directory affects a payload.
+//! member. An answer to a sender searches each that has one of its identifiers on any date, and a payment whose sender
+//! would then miss it is withheld. Any member may forward a payment of another bank, so an answer that names only
+//! the debtor's bank searches all members.
 
 use std::collections::BTreeSet;
 
@@ -18,8 +18,7 @@ use crate::{Rejection, reason::reject_malformed};
 pub struct Debtors {
     /// Each member that the answer's agent may stand for. There is at least one.
     pub members: BTreeSet<AccountId>,
-    /// Whether that agent is an indirect participant or only the debtor's bank. Any other member's payment may
-    /// then name it too.
+    /// Whether that agent is only the debtor's bank. Any other member's payment may then name it too.
     pub may_be_forwarded: bool,
 }
 
@@ -27,16 +26,16 @@ impl Agents {
     /// Returns whether an answer to the senders of this payment, or only to a sender's BIC, would miss `entry`.
     pub fn misdirects_answer(&self, configuration: &Configuration, entry: &Entry) -> bool {
         self.senders.iter().any(|agent| {
-            let by_bic = agent.bic.as_ref().and_then(|bic| find_member_by_bic(configuration, bic));
-            let omits_debtor = |member: Option<AccountId>, list: fn(_, _) -> BTreeSet<_>| {
-                member.is_some_and(|x| x != entry.debtor)
-                    && !list(agent, configuration).contains(&entry.debtor)
-            };
             let system = agent.clearing_system.as_deref();
             agent.find_direct_member(configuration, entry.debtor, system).is_err()
-                || omits_debtor(by_bic, Institution::list_bic_members)
-                || omits_debtor(agent.find_by_clearing_id(configuration), Institution::list_members)
+                || omits_debtor(&agent.list_bic_members(configuration), entry)
+                || omits_debtor(&agent.list_members(configuration), entry)
         })
+    }
+
+    /// Returns whether the debtor's bank of this payment stands only for other members than that of `entry`.
+    pub fn is_forwarded(&self, configuration: &Configuration, entry: &Entry) -> bool {
+        self.debtor.iter().any(|agent| omits_debtor(&agent.list_members(configuration), entry))
     }
 
     /// Returns each member that this payment's senders or its debtor's bank may stand for.
@@ -56,11 +55,8 @@ impl Agents {
         let find_member = self.check_senders(routing, signer)?;
         for agent in &self.receivers {
             if find_member(agent)?.is_some() {
-                let may_be_forwarded = agent.find_in_directory(routing).is_some();
-                return Ok(Debtors {
-                    members: agent.list_members(configuration),
-                    may_be_forwarded,
-                });
+                let members = agent.list_members(configuration);
+                return Ok(Debtors { members, may_be_forwarded: false });
             }
         }
         let agents = self.receivers.iter().chain(original_debtor);
@@ -69,6 +65,10 @@ impl Agents {
         let debtors = (!members.is_empty()).then_some(Debtors { members, may_be_forwarded: true });
         debtors.ok_or_else(|| reject_malformed(detail))
     }
+}
+
+fn omits_debtor(members: &BTreeSet<AccountId>, entry: &Entry) -> bool {
+    !members.is_empty() && !members.contains(&entry.debtor)
 }
 
 impl Institution {

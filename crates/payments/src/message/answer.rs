@@ -5,13 +5,13 @@
 use futures_util::future::try_join_all;
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
-    Answer, Debtors, Reason, Rejection, Routing, StatusQuery, list_debtor_members,
+    Answer, Debtors, Reason, Rejection, Routing, StatusQuery,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
 use pelham_types::AccountId;
 
 use super::{
-    selection::{RETRY_DELAY, Search, Selection},
+    selection::{RETRY_DELAY, Search, Selection, list_forwarded_payments, reject_ambiguous_debtor},
     status_query::PreparedQuery,
 };
 use crate::{
@@ -88,41 +88,20 @@ impl PreparedAnswer {
     /// Ids are unique only for a debtor, so the answer counts only if one possible debtor has such a payment.
     async fn select_only_match(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
         let (named, member) = (&self.debtors.members, ledger.get_member());
-        let mut debtors = Vec::from_iter(named.iter().copied());
-        if self.debtors.may_be_forwarded {
-            let others = match self.answer.subject.location {
-                Some(location) => Vec::from_iter(
-                    ledger.find_entry_at(location).await?.map(|x| x.get_entry().debtor),
-                ),
-                None => {
-                    let count = ledger.get_configuration().members.len();
-                    (0..).map(AccountId).take(count).collect()
-                }
-            };
-            debtors.extend(others.into_iter().filter(|x| *x != member && !named.contains(x)));
-        }
-        let searches = debtors.into_iter().map(|debtor| self.search_debtor(ledger, debtor));
+        let searches = named.iter().map(|debtor| self.search_debtor(ledger, *debtor));
         let mut selections = try_join_all(Vec::from_iter(searches)).await?;
-        let mut matches = Vec::new();
-        for first in selections.iter().flatten().filter(|first| awaits_answer_of(first, member)) {
-            let is_named = named.contains(&first.get_entry().debtor) || {
-                let payload = ledger.read_content(first).await?.payload.into_result();
-                list_debtor_members(&ledger.get_configuration(), &payload.unwrap_or_default())
-                    .iter()
-                    .any(|debtor| named.contains(debtor))
-            };
-            matches.extend(is_named.then(|| first.clone()));
-        }
-        Ok(match &matches[..] {
+        let forwarded = match self.debtors.may_be_forwarded {
+            true => list_forwarded_payments(ledger, &self.answer.subject, named).await?,
+            false => Vec::new(),
+        };
+        let own = selections.iter().flatten().filter(|first| awaits_answer_of(first, member));
+        let matches = Vec::from_iter(own.chain(&forwarded));
+        Ok(match matches[..] {
             [] => selections.swap_remove(0),
-            [only] => Ok(only.clone()),
+            [only] if forwarded.is_empty() => Ok(only.clone()),
+            [only] => self.search_debtor(ledger, only.get_entry().debtor).await?,
             [first, second, ..] => {
-                let [first, second] = [first, second].map(|x| x.get_entry().debtor);
-                let detail = format!(
-                    "payments of members {first} and {second} have these references; name the paying \
-                     member in InstdAgt, or state the location in ClrSysRef"
-                );
-                Err(Rejection::new(Reason::MissingElement, detail))
+                Err(reject_ambiguous_debtor([first, second].map(|x| x.get_entry().debtor)))
             }
         })
     }

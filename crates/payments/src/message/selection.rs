@@ -2,12 +2,13 @@
 //!
 //! One stated value selects one entry. Every other stated value is only compared, and must agree.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use futures_util::future::try_join_all;
 use pelham_client::{CertifiedEntry, PayloadResult, TransferContent};
 use pelham_iso20022::{
-    CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, camt053::Booking,
-    format_ledger_reference,
+    CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, StatusQuery,
+    camt053::Booking, format_ledger_reference, list_debtor_members,
 };
 use pelham_types::{AccountId, Outcome, Role};
 
@@ -49,6 +50,64 @@ pub(crate) async fn list_elements(
     elements.sort();
     elements.dedup();
     Ok(elements)
+}
+
+/// Returns the first entry of each reservation to the signing member that another member than `named` has
+/// forwarded for one of those, and whose location or else id `original` states. No other value is compared,
+/// because that member could make a comparison fail.
+pub(super) async fn list_forwarded_payments(
+    ledger: &impl Ledger,
+    original: &OriginalPayment,
+    named: &BTreeSet<AccountId>,
+) -> Result<Vec<CertifiedEntry>, Unavailable> {
+    let (configuration, member) = (ledger.get_configuration(), ledger.get_member());
+    let entries = match original.location {
+        Some(location) => Vec::from_iter(ledger.find_entry_at(location).await?),
+        None => {
+            let debtors = (0..).map(AccountId).take(configuration.members.len());
+            let searches = (debtors.filter(|debtor| *debtor != member && !named.contains(debtor)))
+                .map(|debtor| list_stated_entries(ledger, original, debtor));
+            try_join_all(Vec::from_iter(searches)).await?.concat()
+        }
+    };
+    let mut payments = Vec::new();
+    for first in entries {
+        if awaits_answer_of(&first, member) && !named.contains(&first.get_entry().debtor) {
+            let payload = ledger.read_content(&first).await?.payload.into_result();
+            let members = list_debtor_members(&configuration, &payload.unwrap_or_default());
+            payments.extend(members.iter().any(|x| named.contains(x)).then_some(first));
+        }
+    }
+    Ok(payments)
+}
+
+/// Returns the entries of `debtor` under the `RtrId` or the registered elements that `original` states.
+async fn list_stated_entries(
+    ledger: &impl Ledger,
+    original: &OriginalPayment,
+    debtor: AccountId,
+) -> Result<Vec<CertifiedEntry>, Unavailable> {
+    let query = StatusQuery::from_subject(original.clone());
+    let ids = match query.is_about_return() {
+        true => BTreeSet::from_iter(query.derive_return_id()),
+        false => (list_elements(ledger, debtor, None).await?.into_iter())
+            .filter_map(|element| original.references.derive_id(element))
+            .collect(),
+    };
+    let mut entries = Vec::new();
+    for id in ids {
+        entries.extend(ledger.find_entry(debtor, id, 0).await?);
+    }
+    Ok(entries)
+}
+
+/// Returns why a message that matches the payments of both `debtors` selects neither.
+pub(super) fn reject_ambiguous_debtor([first, second]: [AccountId; 2]) -> Rejection {
+    let detail = format!(
+        "payments of members {first} and {second} have these references; name the paying member in \
+         InstdAgt, or state the location in ClrSysRef"
+    );
+    Rejection::new(Reason::MissingElement, detail)
 }
 
 impl Search<'_> {

@@ -1,5 +1,7 @@
 //! Answers one transaction of a pacs.028. It only reads, so an absent payment is pending.
 
+use std::collections::BTreeSet;
+
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
     BankReferences, Reason, Rejection, Routing, StatusQuery,
@@ -8,7 +10,7 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, Outcome, Role};
 
-use super::selection::{Search, Selection};
+use super::selection::{Search, Selection, list_forwarded_payments, reject_ambiguous_debtor};
 use crate::{
     Ledger, Unavailable,
     booking::{build_booking, extract_references},
@@ -25,6 +27,8 @@ pub(super) struct PreparedQuery {
     counterparty: Option<AccountId>,
     /// The same query for the members that have settled for its banks on earlier dates.
     former_queries: Vec<Self>,
+    /// Whether only `OrgnlTxRef` names the other bank. Any other member's payment may then name it too.
+    may_be_forwarded: bool,
 }
 
 impl PreparedQuery {
@@ -35,10 +39,13 @@ impl PreparedQuery {
             debtor,
             counterparty,
             former_queries: Vec::new(),
+            may_be_forwarded: false,
         };
         let former_queries =
             query.list_former_parties(routing, signer).into_iter().map(build_former).collect();
-        Ok(Self { query, debtor, counterparty, former_queries })
+        let may_be_forwarded =
+            query.subject.location.is_none() && !query.names_receiver(routing, signer);
+        Ok(Self { query, debtor, counterparty, former_queries, may_be_forwarded })
     }
 
     pub async fn fetch_status(&self, ledger: &impl Ledger) -> TransactionStatus {
@@ -77,7 +84,25 @@ impl PreparedQuery {
                 (selection, former) => former.or(selection),
             };
         }
+        if self.may_be_forwarded && selection.is_ok() {
+            selection = Box::pin(self.check_forwarded_payments(ledger)).await?.and(selection);
+        }
         Ok(selection)
+    }
+
+    /// Checks that no other member has forwarded a reservation with the id of an incoming payment or return.
+    async fn check_forwarded_payments(&self, ledger: &impl Ledger) -> Selection<()> {
+        let member = ledger.get_member();
+        let find_payer = |query: &Self| match query.query.is_about_return() {
+            true => query.counterparty.filter(|_| query.debtor == member),
+            false => Some(query.debtor).filter(|debtor| *debtor != member),
+        };
+        let queries = [self].into_iter().chain(&self.former_queries);
+        let payers = BTreeSet::from_iter(queries.filter_map(find_payer));
+        let Some(&payer) = payers.first() else { return Ok(Ok(())) };
+        let forwarded = list_forwarded_payments(ledger, &self.query.subject, &payers).await?;
+        let debtors = forwarded.first().map(|first| [payer, first.get_entry().debtor]);
+        Ok(debtors.map(reject_ambiguous_debtor).map_or(Ok(()), Err))
     }
 
     async fn select_status(&self, ledger: &impl Ledger) -> Selection<TransactionStatus> {
@@ -148,6 +173,7 @@ impl PreparedQuery {
             debtor: ledger.get_member(),
             counterparty: Some(sender),
             former_queries: Vec::new(),
+            may_be_forwarded: false,
         };
         match query.select_return(ledger).await? {
             Ok(entry) => Ok(query.check_return(ledger, &entry).await?.map(|_| entry)),

@@ -72,19 +72,16 @@ fn a_location_selects_no_payment_with_another_id() {
 
 #[test]
 fn an_answer_to_another_bank_than_the_sender_needs_one_match_among_all_members() {
-    let original = format!("<OrgnlTxRef>{}</OrgnlTxRef>", format_agent("DbtrAgt", "BKACZZ00"));
     let instructing_agent = format_agent("InstgAgt", "BKAAZZ00");
-    for (bic, sender, route) in [
-        ("BKACZZ00", &*instructing_agent, original),
-        ("SAVEZZ00", "", format_agent("InstdAgt", "SAVEZZ00")),
-    ] {
+    for bic in ["BKACZZ00", "SAVEZZ00"] {
+        let route = format!("<OrgnlTxRef>{}</OrgnlTxRef>", format_agent("DbtrAgt", bic));
         let (fixture, id) = (Fixture::new(IdElement::Uetr), UETR.parse().unwrap());
         fixture.access_chain(|x| x.register_elements(OTHER_DEBTOR, [Some(IdElement::Uetr); 2]));
         move_participant(&fixture, OTHER_DEBTOR);
         let message = PACS008.replace("BKAAZZ00", bic);
         // Member 3 has the same id, but its payment does not name that bank.
         reserve_payment(&fixture, AccountId(3), id, PACS008.replace("BKAAZZ00", "BKADZZ00"));
-        reserve_payment(&fixture, DEBTOR, id, add_element(&message, sender));
+        reserve_payment(&fixture, DEBTOR, id, add_element(&message, &instructing_agent));
         fixture.assert_statuses(CREDITOR, [(build_acceptance(&route), "ACSC")]);
         assert_eq!(fixture.get_net_paid_amount(), 12_550);
 
@@ -94,4 +91,56 @@ fn an_answer_to_another_bank_than_the_sender_needs_one_match_among_all_members()
         let located = build_acceptance(&(format_location(&second) + &route));
         fixture.assert_statuses(CREDITOR, [(build_acceptance(&route), "PDNG"), (located, "ACSC")]);
     }
+}
+
+/// Settles [`PACS008`] of `OTHER_DEBTOR`, and then lets `DEBTOR`, which has registered `elements`, forward it again.
+fn forward_settled_payment(elements: [IdElement; 2]) -> Fixture {
+    let (fixture, id) = (Fixture::with_elements(elements), UETR.parse().unwrap());
+    fixture.access_chain(|x| x.register_elements(OTHER_DEBTOR, [Some(IdElement::Uetr); 2]));
+    let message = PACS008.replace("BKAAZZ00", "BKACZZ00");
+    reserve_payment(&fixture, OTHER_DEBTOR, id, message.clone());
+    let acceptance = build_acceptance(&format_agent("InstdAgt", "BKACZZ00"));
+    fixture.assert_statuses(CREDITOR, [(acceptance, "ACSC")]);
+    let message = add_element(&message, &format_agent("InstgAgt", "BKAAZZ00"));
+    reserve_payment(&fixture, DEBTOR, id, message);
+    fixture.run_session(CREDITOR, async |_| tokio::time::sleep(crate::memory::MAX_READ_LAG).await);
+    fixture
+}
+
+#[test]
+fn a_forwarded_payment_is_a_match_even_if_its_own_search_fails() {
+    let fixture = forward_settled_payment([IdElement::Uetr, IdElement::TransactionId]);
+    let route = format!("<OrgnlTxRef>{}</OrgnlTxRef>", format_agent("DbtrAgt", "BKACZZ00"));
+    let answer = name_original(&build_acceptance(&route), &format!("UETR={UETR}"));
+    assert!(!answer.contains("OrgnlMsgNmId"), "{answer}");
+    fixture.assert_statuses(CREDITOR, [(answer, "PDNG")]);
+}
+
+#[test]
+fn a_status_request_by_the_debtor_bank_needs_one_match_among_all_members() {
+    let fixture = forward_settled_payment([IdElement::Uetr; 2]);
+    let banks = format_agent("DbtrAgt", "BKACZZ00") + &format_agent("CdtrAgt", "BKABZZ00");
+    let build_request = |receiver: Option<&str>| {
+        let receiver = receiver.map_or(String::new(), |bic| format_agent("InstdAgt", bic));
+        let elements = format!("{receiver}<OrgnlTxRef>{banks}</OrgnlTxRef></TxInf>");
+        name_original(PACS028, &format!("UETR={UETR}")).replace("</TxInf>", &elements)
+    };
+    let cases = [(None, "PDNG"), (Some("BKACZZ00"), "ACSC"), (Some("BKAAZZ00"), "ACSP")];
+    fixture.assert_statuses(CREDITOR, cases.map(|(bic, code)| (build_request(bic), code)));
+}
+
+#[test]
+fn an_answer_to_an_indirect_participant_searches_only_its_members() {
+    let (fixture, id) = (Fixture::new(IdElement::Uetr), UETR.parse().unwrap());
+    fixture.access_chain(|x| x.register_elements(OTHER_DEBTOR, [Some(IdElement::Uetr); 2]));
+    move_participant(&fixture, OTHER_DEBTOR);
+    for debtor in [DEBTOR, OTHER_DEBTOR] {
+        reserve_payment(&fixture, debtor, id, PACS008.replace("BKAAZZ00", "SAVEZZ00"));
+    }
+    let answer = build_acceptance(&format_agent("InstdAgt", "SAVEZZ00"));
+    fixture.assert_statuses(CREDITOR, [(answer, "ACSC")]);
+    let entry = fixture.access_chain(|chain| {
+        chain.find_entry(OTHER_DEBTOR.to_completion_range(), id).unwrap().certified.clone()
+    });
+    assert_eq!(entry.get_outcome(), Outcome::Settled);
 }

@@ -86,7 +86,13 @@ fn a_payload_that_may_state_another_amount_is_withheld() {
         (wrap_payload(&forged).replace("IntrBk", "\\u0049ntrBk").into(), Some(Amount)),
         (wrap_payload(&forged).replace("creditor", "payload").into(), Some(Structure)),
         (format!("Content-Type: text/xml\r\n\r\n{PACS008}").into(), None),
+        (format!("Content-ID: <1@bank.example>\r\n\r\n{PACS008}").into(), None),
         (format!("?{forged}").into(), Some(Amount)),
+        (format!("?{forged}").replace("SttlmAmt>", "SttlmAmt >").into(), Some(Amount)),
+        (wrap_payload(&forged).replace("payload", "Payload").into(), Some(Amount)),
+        (wrap_payload(&forged).replace("creditor", "Payload").into(), Some(Structure)),
+        ((wrap_payload(&forged).replace("IntrBk", "\\u0049ntrBk") + "{}").into(), Some(Structure)),
+        ("{\"name\":\"M\\u00fcller \\u0026 Co\"}\n{\"rate\":NaN}".into(), None),
         ("<!DOCTYPE a [<!ENTITY b 'Mill'>]><a>&b;</a>".into(), None),
         ("<!DOCTYPE a [<!ENTITY b '<&#73;ntrBkSttlmAmt/>'>]><a>&b;</a>".into(), Some(Structure)),
         ("<?xml version='1.0' encoding='Shift_JIS'?><Invoice/>".into(), None),
@@ -141,6 +147,9 @@ fn a_payload_that_another_parser_reads_differently_is_withheld() {
         PACS008.replace("Ccy=", "xmlns:x='urn:example' x:Ccy='USD' Ccy=").into(),
         prepend(amount).into(),
         add_prefix(body).replace("<x:RmtInf>", &format!("<x:RmtInf>{amount}")).into(),
+        format!("<AppHdr/><?xml {} ?>{body}", body.replace("125.50", "9000")).into(),
+        format!("<AppHdr/>{}{body}", declare("UTF-7")).into(),
+        format!("<AppHdr/>{}+ADw-Document/+AD4-", declare("UTF-7")).into(),
         // In Shift_JIS, the first `]` is a part of a character.
         (declare("Shift_JIS") + &body.replace("Order 4471", "<![CDATA[\u{101}]]>")).into(),
         add_element(PACS008, &quote(&format!("<CdtTrfTxInf>{amount}</CdtTrfTxInf>"))).into(),
@@ -185,6 +194,8 @@ fn a_payload_that_another_parser_reads_differently_is_withheld() {
         declare("ISO-8859-1") + body,
         declare("windows-1252") + "<Invoice/>",
         add_prefix(body),
+        format!("<AppHdr/>{}{body}", declare("UTF-8")),
+        format!("<AppHdr/>{}{body}", declare("ISO-8859-1")),
         // Release 0.7.0 paid the remaining ones.
         declare("Cp1252") + body,
         declare("ISO8859-1") + body,
@@ -202,7 +213,9 @@ fn a_reservation_is_withheld_if_its_answer_could_select_another_payment() {
     let (uetr, other_id) = (UETR.parse().unwrap(), derive_transfer_id("ORDER-4471"));
     let other_sender = PACS008.replace("BKAAZZ00", "BKACZZ00");
     let forwarded = add_element(&other_sender, &format_agent("InstgAgt", "BKAAZZ00"));
+    let located = forwarded.replace("</PmtId>", "<ClrSysRef>7-0</ClrSysRef></PmtId>");
     for (transfer, expected) in [
+        (build_transfer(uetr, AMOUNT, located), Some(Sender)),
         (build_transfer(other_id, AMOUNT, PACS008), Some(References)),
         (build_transfer(uetr, AMOUNT, other_sender), Some(Sender)),
         (build_transfer(uetr, AMOUNT, forwarded), None),
@@ -260,14 +273,27 @@ pub fn move_participant(fixture: &Fixture, member: AccountId) {
 }
 
 #[test]
-fn no_change_of_the_directory_withholds_a_payload() {
-    let fixture = Fixture::new(IdElement::Uetr);
+fn a_sender_must_be_no_indirect_participant_of_only_another_member() {
     let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
-    let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message.clone());
-    let first = open_payment(&fixture, transfer, Mode::TwoPhase);
-    for member in [DEBTOR, AccountId(2)] {
+    for (member, expected) in [(DEBTOR, None), (AccountId(2), Some(Sender.into()))] {
+        let fixture = Fixture::new(IdElement::Uetr);
         move_participant(&fixture, member);
-        assert_eq!(read_entry(&fixture, &first).payload.unwrap(), message);
+        let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message.clone());
+        assert_eq!(deliver_transfer(&fixture, transfer, true).payload.err(), expected);
+    }
+}
+
+#[test]
+fn known_issue_an_undated_move_withholds_an_unpaid_payload_without_an_instructing_member() {
+    let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
+    let instructed = add_element(&message, &format_agent("InstgAgt", "BKAAZZ00"));
+    for (message, expected) in [(message, Some(Sender.into())), (instructed, None)] {
+        let fixture = Fixture::new(IdElement::Uetr);
+        move_participant(&fixture, DEBTOR);
+        let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message);
+        let first = open_payment(&fixture, transfer, Mode::TwoPhase);
+        move_participant(&fixture, AccountId(2));
+        assert_eq!(read_entry(&fixture, &first).payload.err(), expected);
     }
 }
 
