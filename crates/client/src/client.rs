@@ -169,7 +169,7 @@ impl Client {
         action: &ProposedAction,
         nonce: NonZeroU64,
     ) -> TransferResult {
-        let submission_time = self.submitter.read_submission_time_ms(action.expires_at_ms);
+        let submission_time = self.submitter.read_submission_time_ms(action);
         action::submit_action(&self.endpoint, &self.reader, action, nonce, submission_time).await
     }
 

@@ -12,7 +12,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use pelham_types::{Height, Kind, MemberSet, ValidatorIndex};
+use pelham_types::{Height, Kind, MemberSet, ProposedAction, ValidatorIndex};
 use tokio::{
     runtime::Handle,
     sync::{Mutex, watch},
@@ -175,9 +175,7 @@ impl SubmissionTimes {
                 Kind::Reservation { deadline_ms } | Kind::QueuedTransfer { deadline_ms, .. } => {
                     has_timeout || is_near(deadline_ms)
                 }
-                // These settle other payments, whose deadlines only the ledger knows.
-                Kind::Accept { .. } | Kind::LinkedReservation { .. } => true,
-                _ => false,
+                kind => can_settle_open_payment(kind),
             }
     }
 
@@ -243,16 +241,24 @@ impl SubmissionClock {
         }
     }
 
-    /// Returns the submission time of a bundle whose only deadline is `expires_at_ms`.
-    pub async fn read_time_ms(&self, expires_at_ms: u64) -> u64 {
+    /// Returns the submission time of `action`.
+    pub async fn read_time_ms(&self, action: &ProposedAction) -> u64 {
+        let kind = action.to_instruction().kind;
         loop {
             let times = self.clock.borrow().get_submission_times();
-            if times.network_ms.is_some() || !times.is_deadline_near(expires_at_ms) {
+            let needs_quorum_time =
+                can_settle_open_payment(kind) || times.is_deadline_near(action.expires_at_ms);
+            if times.network_ms.is_some() || !needs_quorum_time {
                 return times.earliest_ms;
             }
             self.wait_for_reading().await;
         }
     }
+}
+
+/// Returns whether an instruction of `kind` can settle another payment, whose deadline only the ledger knows.
+fn can_settle_open_payment(kind: Kind) -> bool {
+    matches!(kind, Kind::Accept { .. } | Kind::LinkedReservation { .. })
 }
 
 async fn read_clocks(reader: &Reader, clock: &watch::Sender<LedgerClock>) -> Result<(), ReadError> {

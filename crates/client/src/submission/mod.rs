@@ -30,7 +30,7 @@ use std::{
 
 use futures_util::{FutureExt, future::select};
 use pelham_flow::AdmissionWindow;
-use pelham_types::{Height, MAX_PAYLOAD_BYTES};
+use pelham_types::{Height, MAX_PAYLOAD_BYTES, ProposedAction};
 use tokio::{
     runtime::Handle,
     sync::{Notify, Semaphore, SemaphorePermit, mpsc, oneshot, watch},
@@ -292,8 +292,8 @@ impl Submitter {
     }
 
     /// See [`SubmissionClock::read_time_ms`].
-    pub async fn read_submission_time_ms(&self, expires_at_ms: u64) -> u64 {
-        self.submission_clock.read_time_ms(expires_at_ms).await
+    pub async fn read_submission_time_ms(&self, action: &ProposedAction) -> u64 {
+        self.submission_clock.read_time_ms(action).await
     }
 
     pub fn get_earliest_time_ms(&self) -> u64 {

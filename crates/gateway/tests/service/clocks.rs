@@ -12,7 +12,8 @@ use std::{
 use pelham_client::{Cursor, Mode, Transfer, get_unix_time_ms};
 use pelham_execution::testing::EUR;
 use pelham_types::{
-    AccountId, Bundle, Kind, Link, LinkLeg, Outcome, client_protocol::ServerMessage,
+    AccountId, Action, Bundle, Kind, Link, LinkLeg, Outcome, ProposedAction,
+    client_protocol::ServerMessage,
 };
 
 use crate::{
@@ -144,6 +145,27 @@ async fn submission_time_is_current_for_every_kind_that_a_deadline_decides() {
         let bundle = capture_bundle(&fixture, transfer.clone()).await;
         assert!(bundle.submitted_at_ms > Some(deadline_ms), "{:?}", transfer.kind);
     }
+}
+
+#[tokio::test]
+async fn submission_time_of_an_approved_acceptance_is_current() {
+    let fixture = start_with_clock_offset(false, 0).await;
+    let (deadline_ms, payment) = (get_unix_time_ms() - 1000, Transfer::new(AccountId(3), EUR, 1));
+    let kind =
+        Kind::Accept { payment_id: payment.id, first_entry: Cursor { height: 1, position: 0 } };
+    let action = ProposedAction {
+        reference: "acceptance".into(),
+        expires_at_ms: u64::MAX,
+        action: Action::Answer(payment.with_kind(kind).to_bare_instruction()),
+        approvals: Vec::new(),
+    };
+    fixture.sink.bundles.lock().clear();
+    let client = fixture.create_client(AccountId(2));
+    tokio::select! {
+        result = client.submit_action(&action) => panic!("no block was executed: {result:?}"),
+        () = wait_until(|| !fixture.sink.bundles.lock().is_empty()) => {}
+    }
+    assert!(fixture.sink.bundles.lock()[0].bundle.submitted_at_ms > Some(deadline_ms));
 }
 
 #[tokio::test]
