@@ -2,17 +2,18 @@
 //!
 //! A connector keeps no state, so a proposal travels in the response to the next operator's connector.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
     extract::{Request, State},
     http::StatusCode,
 };
+use pelham_client::TransferResult;
 use pelham_iso20022::{Funding, parse_positive_amount};
 use pelham_payments::{
-    OperationResult, PROPOSAL_LIFETIME_MS, Terms, check_timeout, finish_approved_action,
-    get_reported_id, submit_funding,
+    Ledger, OperationResult, PROPOSAL_LIFETIME_MS, Terms, Unavailable, check_timeout,
+    finish_approved_action, get_reported_id, submit_funding,
 };
 use pelham_types::{
     Action, Approval, Configuration, Kind, OPERATOR, ProposedAction, TransferId,
@@ -117,21 +118,21 @@ pub(super) async fn approve_proposal(
             ));
         }
     }
-    if proposal.expires_at_ms
-        > client.read_network_time_ms().await? + PROPOSAL_LIFETIME_MS + MAX_CLOCK_SKEW_MS
-    {
-        return Err(refuse("the proposal is valid for more than an hour; use `pelham approve`"));
-    }
-    let configuration = service.check_configuration(|known| Ok(known.clone())).await?;
+    let configuration = client.fetch_recent_configuration(Duration::ZERO).await?;
     let approval_count = proposal.approvals.len();
     proposal.retain_valid_approvals(&client.get_network().id, &configuration);
+    let max_expiry_ms =
+        client.read_network_time_ms().await? + PROPOSAL_LIFETIME_MS + MAX_CLOCK_SKEW_MS;
     if proposal.approvals.len() < approval_count {
-        return Err(refuse(
-            "an approval is not a current operator key's signature on this content, or precedes a \
-             time reset",
-        ));
+        let cause = "an approval is not a current operator key's signature on this content, or \
+                     precedes a time reset";
+        return report_outcome_or_refuse(&service, &proposal, cause).await;
     }
-    add_approval(&service, &mut proposal).await?;
+    if proposal.expires_at_ms > max_expiry_ms {
+        let cause = "the proposal is valid for more than an hour; use `pelham approve`";
+        return report_outcome_or_refuse(&service, &proposal, cause).await;
+    }
+    sign_proposal(&service, &configuration, &mut proposal).await?;
     if proposal.approvals.len() < configuration.operator_threshold.into() {
         return Ok((StatusCode::ACCEPTED, Json(ResultView::from_proposal(proposal))));
     }
@@ -144,14 +145,42 @@ pub(super) async fn approve_proposal(
     build_response(&service, id, run_uncancelable(permit, approval).await).await
 }
 
+/// Refuses `proposal` for `cause`, unless its id has an entry. A time reset or a change of the operator
+/// keys may have followed its submission.
+async fn report_outcome_or_refuse(
+    service: &Service,
+    proposal: &ProposedAction,
+    cause: &str,
+) -> Result<(StatusCode, Json<ResultView>), ApiError> {
+    let submission = service.settler.begin_submission();
+    let result = match submission.find_entry(OPERATOR, proposal.to_instruction().id, 0).await {
+        Ok(None) => return Err(refuse(cause)),
+        Ok(Some(entry)) if proposal.matches_instruction(&entry.get_entry().instruction) => {
+            TransferResult::Certified(entry)
+        }
+        Ok(Some(entry)) => TransferResult::Conflict(entry),
+        Err(Unavailable) => TransferResult::Unknown,
+    };
+    let result = finish_approved_action(&submission, proposal, result).await;
+    build_response(service, get_reported_id(proposal), result).await
+}
+
+/// Approves a new `proposal` under the newest configuration, which has the height of the last time reset.
 pub(super) async fn add_approval(
     service: &Service,
     proposal: &mut ProposedAction,
 ) -> Result<(), ApiError> {
-    let signer = service.client.get_signer();
-    let (network, configuration) =
-        (service.client.get_network(), service.client.get_configuration());
-    let signature = signer.sign_digest(&proposal.compute_digest(&network.id, &configuration)).await;
+    let configuration = service.client.fetch_recent_configuration(Duration::ZERO).await?;
+    sign_proposal(service, &configuration, proposal).await
+}
+
+async fn sign_proposal(
+    service: &Service,
+    configuration: &Configuration,
+    proposal: &mut ProposedAction,
+) -> Result<(), ApiError> {
+    let (signer, network) = (service.client.get_signer(), service.client.get_network());
+    let signature = signer.sign_digest(&proposal.compute_digest(&network.id, configuration)).await;
     let signature = signature.map_err(|error| ApiError::from_unavailable(error.to_string()))?;
     proposal.insert_approval(Approval { key: signer.get_public_key(), signature });
     Ok(())

@@ -103,13 +103,14 @@ fn funding_and_answers_need_the_threshold_of_operators() {
     let transfer: Value = list_texts(&receipt, "Proposal")[0].parse().unwrap();
     let result = second.post_body("/v1/messages", json!({ "xml": CAMT050 })).expect_json(200);
     assert_eq!(result["transactions"][0]["proposal"]["action"], transfer["action"]);
-    for proposal in [funding, answer, transfer] {
+    let proposals = [funding, answer, transfer];
+    for proposal in &proposals {
         assert_eq!(
-            first.post_body("/v1/approvals", &proposal).expect_json(202)["outcome"],
+            first.post_body("/v1/approvals", proposal).expect_json(202)["outcome"],
             "needs_approval"
         );
         for is_repeat in [false, true] {
-            let result = second.post_body("/v1/approvals", &proposal).expect_json(200);
+            let result = second.post_body("/v1/approvals", proposal).expect_json(200);
             assert_eq!(result["outcome"], "settled");
             assert_eq!(result["already_settled"], is_repeat, "{proposal}");
         }
@@ -123,4 +124,22 @@ fn funding_and_answers_need_the_threshold_of_operators() {
     assert_eq!(submit_liquidity_transfer(&second, CAMT050), "ACSC");
     assert_eq!(submit_liquidity_transfer(&second, &CAMT050.replace("5000", "5001")), "RJCT");
     wait_for_position(&cluster, 0, ["1005980.00", "0.00"]);
+
+    // A time reset voids only the earlier proposals whose ids have no entry.
+    let propose_funding = |id| {
+        let order =
+            json!({ "id": id, "direction": "fund", "member": 0, "amount": "1", "currency": "EUR" });
+        first.post_body("/v1/funding", order).expect_json(202)["proposal"].take()
+    };
+    let earlier = propose_funding("D-2");
+    cluster.run_as(OPERATOR, "time reset --proposal reset.json").expect_exit(0);
+    cluster.run_command("approve reset.json --config second/client.toml").expect_exit(0);
+    let later = propose_funding("D-3");
+    second.post_body("/v1/approvals", earlier).expect_json(400);
+    assert_eq!(second.post_body("/v1/approvals", later).expect_json(200)["outcome"], "settled");
+    for proposal in &proposals {
+        let result = second.post_body("/v1/approvals", proposal).expect_json(200);
+        assert_eq!(result["already_settled"], true, "{proposal}");
+    }
+    wait_for_position(&cluster, 0, ["1005981.00", "0.00"]);
 }
