@@ -144,9 +144,9 @@ fn registrations_and_migrations_of_0_6_count_on_a_network_of_0_2() {
     test.kill_validators(0..6);
     test.start_validators(0..6);
 
-    // An old record names no payment.
     let status = submit_altered_request(test, 0, "institution", &[("8000-", "9000-")]);
-    assert_eq!(status, "RJCT AM05");
+    let location = get_released_location(test, "institution");
+    assert_eq!(status, format!("RJCT AM05 ORIGINAL-ACSC {location}"));
     for (member, name, replacement) in
         [(2, "tx-and-uetr", ("8000-", "9000-")), (3, "end-to-end-and-tx", ("TX-32", "TX-33"))]
     {
