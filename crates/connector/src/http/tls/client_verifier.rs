@@ -4,7 +4,11 @@
 //! anchor, and consults only an issuer's first revocation list. So it gets only the authorities that are
 //! valid, and every current list is consulted here.
 
-use std::{collections::HashSet, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use tokio_rustls::rustls::{
@@ -27,6 +31,9 @@ use x509_parser::{
     parse_x509_certificate, parse_x509_crl,
 };
 
+/// Bounds the cache, whose keys depend on the certificates that callers present.
+const MAX_PATH_VERIFIER_COUNT: usize = 8;
+
 /// The authorities and their revocation lists. The default refuses every certificate.
 #[derive(Debug)]
 pub(super) struct ClientVerifier {
@@ -35,11 +42,11 @@ pub(super) struct ClientVerifier {
     /// Without those that another one supersedes.
     revocation_lists: Vec<RevocationList>,
     algorithms: WebPkiSupportedAlgorithms,
-    path_verifier: Mutex<PathVerifier>,
+    path_verifiers: Mutex<HashMap<PathInputs, Option<Arc<dyn ClientCertVerifier>>>>,
 }
 
-/// The indexes of the valid authorities, and their verifier unless there is none.
-type PathVerifier = (Vec<usize>, Option<Arc<dyn ClientCertVerifier>>);
+/// The indexes of the valid authorities, and those of all revocation lists in the order in which `webpki` gets them.
+type PathInputs = (Vec<usize>, Vec<usize>);
 
 /// An authority's name and, if it is stated, the identifier of its key.
 #[derive(Clone, Debug, PartialEq)]
@@ -79,7 +86,7 @@ impl Default for ClientVerifier {
             subjects: Vec::new(),
             revocation_lists: Vec::new(),
             algorithms: default_provider().signature_verification_algorithms,
-            path_verifier: Mutex::default(),
+            path_verifiers: Mutex::default(),
         }
     }
 }
@@ -105,17 +112,17 @@ impl ClientVerifier {
         revocation_lists: Vec<RevocationList>,
     ) -> Result<Self, String> {
         let mut verifier = Self { authorities, revocation_lists, ..Self::default() };
-        let indexes = Vec::from_iter(0..verifier.authorities.len());
-        let path_verifier = verifier.build_path_verifier(&indexes)?;
+        let inputs = (Vec::from_iter(0..verifier.authorities.len()), verifier.order_lists(&[]));
+        let path_verifier = verifier.build_path_verifier(&inputs)?;
         verifier.subjects =
             path_verifier.iter().flat_map(|x| x.root_hint_subjects()).cloned().collect();
-        verifier.path_verifier = Mutex::new((indexes, path_verifier));
+        verifier.path_verifiers.get_mut().insert(inputs, path_verifier);
         Ok(verifier)
     }
 
     fn build_path_verifier(
         &self,
-        authority_indexes: &[usize],
+        (authority_indexes, list_indexes): &PathInputs,
     ) -> Result<Option<Arc<dyn ClientCertVerifier>>, String> {
         let mut roots = RootCertStore::empty();
         for &index in authority_indexes {
@@ -125,7 +132,7 @@ impl ClientVerifier {
             return Ok(None);
         }
         WebPkiClientVerifier::builder_with_provider(roots.into(), default_provider().into())
-            .with_crls(self.revocation_lists.iter().map(|list| list.der.clone()))
+            .with_crls(list_indexes.iter().map(|&index| self.revocation_lists[index].der.clone()))
             .build()
             .map(Some)
             .map_err(|error| error.to_string())
@@ -157,14 +164,32 @@ impl ClientVerifier {
         })
     }
 
-    fn get_path_verifier(&self, now: UnixTime) -> Result<Arc<dyn ClientCertVerifier>, Error> {
-        let indexes = self.list_valid_authorities(now.as_secs() as i64);
-        let mut cached = self.path_verifier.lock();
-        if cached.0 != indexes {
-            let verifier = self.build_path_verifier(&indexes).map_err(Error::General)?;
-            *cached = (indexes, verifier);
+    /// `webpki` selects a list by its issuer's name alone, so the lists of another key of one of `issuers` come last.
+    fn order_lists(&self, issuers: &[&Identity]) -> Vec<usize> {
+        let mut indexes = Vec::from_iter(0..self.revocation_lists.len());
+        indexes.sort_by_key(|&index| {
+            let signer = &self.revocation_lists[index].issuer;
+            issuers.iter().any(|issuer| issuer.name == signer.name)
+                && !issuers.iter().any(|issuer| issuer.matches_identity(signer))
+        });
+        indexes
+    }
+
+    fn get_path_verifier(
+        &self,
+        issuers: &[&Identity],
+        now: UnixTime,
+    ) -> Result<Arc<dyn ClientCertVerifier>, Error> {
+        let inputs = (self.list_valid_authorities(now.as_secs() as i64), self.order_lists(issuers));
+        let mut cache = self.path_verifiers.lock();
+        if !cache.contains_key(&inputs) {
+            let verifier = self.build_path_verifier(&inputs).map_err(Error::General)?;
+            if cache.len() == MAX_PATH_VERIFIER_COUNT {
+                cache.clear();
+            }
+            cache.insert(inputs.clone(), verifier);
         }
-        cached.1.clone().ok_or(CertificateError::UnknownIssuer.into())
+        cache[&inputs].clone().ok_or(CertificateError::UnknownIssuer.into())
     }
 }
 
@@ -189,8 +214,10 @@ impl ClientCertVerifier for ClientVerifier {
             return Err(CertificateError::Revoked.into());
         }
         let intermediates = intermediates.iter().filter_map(|der| Certificate::parse(der).ok());
-        let usable = Vec::from_iter(intermediates.filter(|x| !self.is_revoked(x)).map(|x| x.der));
-        self.get_path_verifier(now)?.verify_client_cert(leaf, &usable, now)
+        let usable = Vec::from_iter(intermediates.filter(|x| !self.is_revoked(x)));
+        let issuers = Vec::from_iter(usable.iter().chain([&certificate]).map(|x| &x.issuer));
+        let verifier = self.get_path_verifier(&issuers, now)?;
+        verifier.verify_client_cert(leaf, &Vec::from_iter(usable.into_iter().map(|x| x.der)), now)
     }
 
     fn verify_tls12_signature(

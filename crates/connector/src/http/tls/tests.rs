@@ -28,6 +28,7 @@ fn issue_certificate(
     parameters.distinguished_name.push(DnType::CommonName, serial_number.to_string());
     parameters.serial_number = Some(serial_number.into());
     parameters.not_after = date_time_ymd(expiry_year, 1, 1);
+    parameters.use_authority_key_identifier_extension = issuer.is_some();
     if is_authority {
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     }
@@ -110,6 +111,24 @@ fn each_current_list_of_an_authority_counts_in_any_order() {
             assert_eq!([&first, &second].map(|leaf| test.accepts_chain(&[leaf])), expected);
             lists.reverse();
         }
+    }
+}
+
+#[test]
+fn each_key_of_a_renewed_authority_has_its_own_list() {
+    let roots = [(); 2].map(|()| issue_certificate(1, None, true, 2400));
+    let leaves = [0, 1].map(|index| issue_certificate(2, Some(&roots[index]), false, 2400));
+    let leaves = leaves.each_ref();
+    let authorities = roots[0].pem() + &roots[1].pem();
+    let build_list = |index: usize, revoked: &[u64]| issue_list(&roots[index], 1, None, revoked);
+    for (lists, expected) in [
+        (build_list(0, &[]) + &build_list(1, &[]), [true, true]),
+        (build_list(0, &[]) + &build_list(1, &[2]), [true, false]),
+        (build_list(0, &[2]) + &build_list(1, &[]), [false, true]),
+        (build_list(0, &[]), [true, false]),
+    ] {
+        let test = Fixture::new(&authorities, Some(&lists));
+        assert_eq!(leaves.map(|leaf| test.accepts_chain(&[leaf])), expected);
     }
 }
 
