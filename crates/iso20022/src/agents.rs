@@ -68,6 +68,8 @@ pub struct Routing<'a> {
     pub time_ms: u64,
     /// Without it, only members count.
     pub(crate) business_date: Option<u32>,
+    /// Whether an entry precedes every account, as it did before its bank became a member.
+    pub(crate) prefers_entries: bool,
 }
 
 impl<'a> Routing<'a> {
@@ -75,7 +77,7 @@ impl<'a> Routing<'a> {
     pub fn new(configuration: &'a Configuration, now_ms: u64) -> Self {
         let has_directory = !configuration.directory.is_empty();
         let business_date = has_directory.then(|| configuration.get_business_date(now_ms));
-        Self { configuration, time_ms: now_ms, business_date }
+        Self { configuration, time_ms: now_ms, business_date, prefers_entries: false }
     }
 
     /// Returns the Unix time at which the business date has opened, or 0 if the directory is empty.
@@ -84,15 +86,21 @@ impl<'a> Routing<'a> {
         previous_date.map_or(0, |date| self.configuration.get_day_end_ms(date))
     }
 
-    /// Lists the routing of each earlier business date on which one of `periods` starts or ends.
+    /// Lists each routing that the banks of `periods` may have had up to this date. The configuration does not state
+    /// when a bank became a member, so each date has one routing from before that.
     pub(crate) fn list_former_routings(
         self,
         periods: impl Iterator<Item = &'a DirectoryEntry>,
     ) -> Vec<Self> {
-        let dates = periods.flat_map(|entry| [Some(entry.first_date), entry.last_date]);
+        let dates = periods.flat_map(|entry| {
+            [entry.first_date.checked_sub(1), Some(entry.first_date), entry.last_date]
+        });
         let dates =
-            BTreeSet::from_iter(dates.filter(|date| date.is_some() && *date < self.business_date));
-        dates.into_iter().map(|business_date| Self { business_date, ..self }).collect()
+            BTreeSet::from_iter(dates.filter(|date| date.is_some() && *date <= self.business_date));
+        let list_routings = |business_date| {
+            [false, true].map(|prefers_entries| Self { business_date, prefers_entries, ..self })
+        };
+        dates.into_iter().flat_map(list_routings).collect()
     }
 
     pub(crate) fn find_entry(self, identifier: &str) -> Option<&'a DirectoryEntry> {
@@ -103,7 +111,7 @@ impl<'a> Routing<'a> {
 /// Ignores the directory.
 impl<'a> From<&'a Configuration> for Routing<'a> {
     fn from(configuration: &'a Configuration) -> Self {
-        Self { configuration, time_ms: 0, business_date: None }
+        Self { configuration, time_ms: 0, business_date: None, prefers_entries: false }
     }
 }
 

@@ -158,7 +158,8 @@ impl<'a> Routing<'a> {
         let Some(account) = self.configuration.get_account(member) else { return false };
         let identifier = &entry.identifier;
         let mut own_identifiers = account.iter_bics().chain(account.iter_clearing_ids());
-        account.status == AccountStatus::Removed
+        self.prefers_entries
+            || account.status == AccountStatus::Removed
             || (identifier.len() == BRANCH_BIC_LENGTH
                 && find_member_by_bic(self.configuration, identifier) == Some(member)
                 && !own_identifiers.any(|own| own.eq_ignore_ascii_case(identifier)))

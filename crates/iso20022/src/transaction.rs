@@ -1,6 +1,6 @@
 //! One `CdtTrfTxInf` or `TxInf`, and its translation into a payment.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use pelham_crypto::{Digest, hash_value};
 use pelham_types::{AccountId, Configuration, ReferenceHashes, TransferId};
@@ -219,15 +219,16 @@ impl Transaction {
         periods.next().map_or(0, |_| routing.get_start_ms())
     }
 
-    /// Returns the members other than today's creditor that a return's agents have named on earlier dates.
-    pub fn list_former_creditors(&self, routing: Routing, signer: AccountId) -> Vec<AccountId> {
+    /// Returns one payment for each member that a return's agents have named up to the date of `routing`.
+    pub fn list_former_payments(&self, routing: Routing, signer: AccountId) -> Vec<Payment> {
         let (true, Ok(agents)) = (self.is_return(), &self.agents) else { return Vec::new() };
         let routings = routing.list_former_routings(agents.iter_periods(routing.configuration));
-        let creditors =
-            routings.into_iter().filter_map(|x| agents.resolve_creditor(x, signer).ok());
-        let mut creditors = BTreeSet::from_iter(creditors);
-        creditors.retain(|x| *x != signer && Ok(*x) != agents.resolve_creditor(routing, signer));
-        Vec::from_iter(creditors)
+        let mut payments = Vec::from_iter(
+            routings.into_iter().filter_map(|x| self.resolve_payment(x, signer).ok()),
+        );
+        payments.sort_by_key(|payment| payment.creditor);
+        payments.dedup_by_key(|payment| payment.creditor);
+        payments
     }
 
     /// Lets the transaction start with the business day that has its stated date, if that opens before midnight.

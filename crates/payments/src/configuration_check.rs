@@ -133,6 +133,15 @@ impl Submission {
         if message.needs_migration() && legacy::wait_for_migration(self).await.is_err() {
             self.abort_submission();
         }
+        // The message may have waited behind other input until after a cut-over.
+        let has_moved_bank = {
+            let configuration = self.get_configuration();
+            message
+                .has_moved_bank(get_routing(self.get_client(), &configuration), self.get_member())
+        };
+        if has_moved_bank {
+            self.abort_submission();
+        }
         let mut report = message.settle_transactions(self).await;
         if !self.is_aborted() {
             return report;

@@ -9,6 +9,7 @@ use pelham_iso20022::{
 use pelham_types::{AccountId, MAX_PAYLOAD_BYTES, TransferId};
 
 use super::{
+    PreparedMessage,
     directory_changes::{DirectoryRole, classify_refusal},
     transaction::PreparedTransaction,
 };
@@ -28,7 +29,11 @@ pub(super) fn prepare_transactions(
     now_ms: u64,
 ) -> Result<Vec<PreparedTransaction>, MessageError> {
     message.transactions.iter_mut().for_each(|x| x.apply_cutovers(configuration));
-    let payments = message.transactions.iter().map(|x| x.resolve_payment(routing, signer));
+    // A return goes to the member that has paid, also if `routing` no longer has another member for its bank.
+    let payments = message.transactions.iter().map(|x| {
+        x.resolve_payment(routing, signer)
+            .or_else(|rejection| x.list_former_payments(routing, signer).pop().ok_or(rejection))
+    });
     let payments = Vec::from_iter(payments);
     let has_one_creditor = payments
         .windows(2)
@@ -58,10 +63,13 @@ pub(super) fn prepare_transactions(
             }
             _ => DirectoryRole::None,
         };
+        let former_creditors = (transaction.list_former_payments(routing, signer).into_iter())
+            .map(|former| former.creditor)
+            .filter(|creditor| payment.as_ref().is_ok_and(|x| x.creditor != *creditor));
         PreparedTransaction {
             directory_role,
             routing_start_ms: transaction.get_routing_start_ms(routing),
-            former_creditors: transaction.list_former_creditors(routing, signer),
+            former_creditors: former_creditors.collect(),
             transaction,
             payment: payment.ok(),
             payload: payload.unwrap_or_default(),
@@ -71,6 +79,21 @@ pub(super) fn prepare_transactions(
         }
     });
     Ok(transactions.collect())
+}
+
+impl PreparedMessage {
+    /// Returns whether a credit transfer was checked on another business date than that of `routing`, which
+    /// gives it another creditor or none.
+    pub(crate) fn has_moved_bank(&self, routing: Routing, signer: AccountId) -> bool {
+        let has_moved = |item: &PreparedTransaction| {
+            let find_payment = || item.transaction.resolve_payment(routing, signer).ok();
+            item.routing_start_ms != 0
+                && item.routing_start_ms != routing.get_start_ms()
+                && !(item.is_resolution || item.transaction.is_return())
+                && find_payment().map(|x| x.creditor) != item.payment.map(|x| x.creditor)
+        };
+        self.transactions.iter().any(has_moved)
+    }
 }
 
 /// Returns, for each transaction, the message without the others.

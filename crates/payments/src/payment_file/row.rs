@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_client::Transfer;
 use pelham_iso20022::{Parties, Payment, Routing};
 use pelham_types::{
-    TransferId,
+    AccountId, TransferId,
     input::{Notation, parse_deadline, parse_transfer_id},
 };
 
@@ -63,12 +63,12 @@ impl CheckedRow {
         forms.into_iter().filter_map(build_form).collect()
     }
 
-    /// Returns whether the creditor is an indirect participant for which `routing` has another member, or none.
-    pub(super) fn has_moved(&self, routing: Routing) -> bool {
-        self.has_indirect_creditor
-            && !routing
-                .parse_bank(&self.names.1)
-                .is_ok_and(|(member, _)| member == self.payment.creditor)
+    /// Returns whether `routing` gives the row another creditor or none, or no longer lets `signer` pay for its debtor.
+    pub(super) fn has_moved(&self, routing: Routing, signer: AccountId) -> bool {
+        let (debtor, creditor) = &self.names;
+        (self.has_indirect_creditor || !routing.configuration.directory.is_empty())
+            && !Parties::parse(routing, signer, debtor.as_deref(), creditor)
+                .is_ok_and(|parties| parties.creditor == self.payment.creditor)
     }
 
     pub(super) fn to_transfer(&self) -> Transfer {

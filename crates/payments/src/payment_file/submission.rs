@@ -111,14 +111,14 @@ async fn start_rows(
     window: &mut VecDeque<Option<PendingTransfer>>,
 ) -> bool {
     let (mut is_sending, configuration) = (true, submission.get_configuration());
-    let routing = get_routing(submission.get_client(), &configuration);
     for row in rows {
         if row.refusal.is_some() {
             window.push_back(None);
             continue;
         }
         // A long file can outlast the business day for which it was checked.
-        is_sending &= !row.has_moved(routing);
+        let routing = get_routing(submission.get_client(), &configuration);
+        is_sending &= !row.has_moved(routing, submission.get_member());
         let transfer = submission.get_terms().apply_to(row.to_transfer());
         let pending = if is_sending { submission.start_transfer(transfer).await } else { None };
         is_sending = pending.is_some();

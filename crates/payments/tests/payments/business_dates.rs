@@ -70,6 +70,35 @@ fn a_return_and_a_status_request_reach_the_payment_of_a_bank_that_has_moved() {
 }
 
 #[test]
+fn a_return_reaches_the_paying_member_however_the_directory_has_changed() {
+    let build_entry = |identifier: &str, member, first_date, last_date| DirectoryEntry {
+        identifier: identifier.into(),
+        name: String::new(),
+        member,
+        first_date,
+        last_date,
+        payment_limits: Vec::new(),
+    };
+    let ended = build_entry("SAVEZZ00", DEBTOR, 0, Some(DATE - 1));
+    for (bank, added) in [
+        // The bank has left, moved to the returning member, or moved to a third one as a branch.
+        ("SAVEZZ00", vec![ended.clone()]),
+        ("SAVEZZ00", vec![ended, build_entry("SAVEZZ00", CREDITOR, DATE, None)]),
+        ("BKAAZZ00LON", vec![build_entry("BKAAZZ00LON", SUCCESSOR, DATE, None)]),
+        // The bank's identifier is now a member's own.
+        ("BKACZZ00", vec![build_entry("BKACZZ00", DEBTOR, 0, None)]),
+    ] {
+        let fixture = Fixture::new(Uetr);
+        fixture.settle_message(DEBTOR, PACS008);
+        let operation = Operation::ChangeDirectory { added, removed: Vec::new() };
+        fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+        let text = PACS004.replace("BKAAZZ00", bank);
+        fixture.assert_statuses(CREDITOR, [(text.clone(), "ACSC"), (text, "ACSC")]);
+        assert_eq!(fixture.get_net_paid_amount(), 550, "{bank}");
+    }
+}
+
+#[test]
 fn the_reported_business_date_names_its_payment() {
     let fixture = Fixture::new(Uetr);
     set_cutover(&fixture, DATE, -(DAY_MS as i32) + 3_600_000);

@@ -8,6 +8,7 @@ mod interfaces;
 mod links;
 mod proved_answers;
 mod queue;
+mod routing_dates;
 mod two_phase;
 
 use std::{env, fs, path::Path, process::Command};

@@ -1,0 +1,59 @@
+//! Input that was checked on an earlier business date does not pay a bank's former member.
+
+use pelham_client::{Client, ClientOptions, get_unix_time_ms};
+use pelham_config::ClientConfig;
+use pelham_iso20022::{Routing, format_date};
+use pelham_payments::{
+    Settler,
+    message::{PreparedMessage, render_report},
+    payment_file::{CheckOptions, PaymentFile},
+};
+use pelham_types::AccountId;
+
+use super::*;
+use crate::{examples::build_message, files::write_files, support::TIMEOUT};
+
+const DAY_MS: u64 = 86_400_000;
+
+#[test]
+fn input_of_an_earlier_date_is_sent_only_if_its_banks_have_not_moved() {
+    let cluster = TestCluster::start();
+    let today = (get_unix_time_ms() / DAY_MS) as u32;
+    let [last, first] = [today - 3, today - 2].map(format_date);
+    let directory = format!(
+        "identifier,name,member,first_date,last_date\nMOVEZZ00,Moved,1,,{last}\nMOVEZZ00,Moved,2,{first},\n\
+         BKABZZ00LON,Branch,2,{first},\nSAVEZZ00,Debtor,0,,{last}\nSTAYZZ00,Unchanged,1,,\n"
+    );
+    write_files(&cluster, &[("directory.csv", &directory)]);
+    cluster.run_as(OPERATOR, "directory change --add directory.csv").expect_exit(0);
+    let config = ClientConfig::load(&cluster.cluster.get_client_config_file(AccountId(0)));
+    let credentials = config.unwrap().load_credentials().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let options = ClientOptions { read_timeout: TIMEOUT, ..ClientOptions::default() };
+        let client = Client::connect(credentials.network, credentials.key, options).await.unwrap();
+        let configuration = client.fetch_recent_configuration(Default::default()).await.unwrap();
+        let routing = Routing::new(&configuration, u64::from(today - 3) * DAY_MS);
+        let settler = Settler::new(client, TIMEOUT);
+        for (index, debtor, creditor, expected) in [
+            (1, "BKAAZZ00", "MOVEZZ00", "PDNG"),
+            (2, "BKAAZZ00", "BKABZZ00LON", "PDNG"),
+            (3, "SAVEZZ00", "BKABZZ00", "PDNG"),
+            (4, "BKAAZZ00", "STAYZZ00", "ACSC"),
+        ] {
+            let text = build_message(index, "UETR");
+            let text = text.replace("BKAAZZ00", debtor).replace("BKABZZ00XXX", creditor);
+            let message = PreparedMessage::new(routing, AccountId(0), &text.into());
+            let report = render_report(&settler.begin_submission().settle_message(&message).await);
+            assert_eq!(summarize_report(&String::from_utf8(report).unwrap()), expected, "{index}");
+
+            let rows = format!(
+                "id,debtor,creditor,amount,currency\nR-{index},{debtor},{creditor},1.00,EUR\n"
+            );
+            let options = CheckOptions::new(routing, AccountId(0));
+            let file = PaymentFile::check(std::io::Cursor::new(rows), &options).unwrap();
+            let counts = file.settle_rows(settler.begin_submission(), Vec::new(), || {}).await;
+            assert_eq!(counts.unwrap().unknown_count == 1, expected == "PDNG", "row {index}");
+        }
+    });
+    wait_for_position(&cluster, 0, ["999873.50", "0.00"]);
+}
