@@ -292,3 +292,24 @@ impl ArchiveBackend for RemoteBackend {
         std::thread::sleep(read_limiter::RETRY_DELAY);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `object_store` returns `NotFound` for every 404, with the response's body in its source. See
+    /// `journal/bug-proxy-404-marks-segments-lost.md`.
+    #[test]
+    #[should_panic(expected = "a proxy's 404 counts as an absent object")]
+    fn known_issue_a_404_of_a_proxy_marks_a_segment_as_lost() {
+        let build_error = |body: &str| Error::NotFound {
+            path: "log.00000001.segment".into(),
+            source: format!("Server returned non-2xx status code: 404 Not Found: {body}").into(),
+        };
+        assert!(is_absent_object(&build_error("<Error><Code>NoSuchKey</Code></Error>")));
+        assert!(
+            !is_absent_object(&build_error("404 page not found")),
+            "a proxy's 404 counts as an absent object"
+        );
+    }
+}

@@ -5,18 +5,21 @@
 use std::sync::Arc;
 
 use pelham_execution::{
-    AuditError, RepairedBatch, Store, StoreConfig, StoreError,
+    AuditError, RepairedBatch, SnapshotOffer, Store, StoreConfig, StoreError,
     testing::{EUR, TestChain, TestValidator, audit_directory},
 };
 use pelham_faultfs::MemoryFileSystem;
 use pelham_flow::SaturationDetector;
+use pelham_ledger::LedgerBuilder;
 use pelham_snapshot::{
     Backfill, Download, DownloadSetup, OutgoingRequest, POLL_INTERVAL_US, SnapshotDownload,
 };
 use pelham_storage::{Access, FileSystem, StorageError};
 use pelham_types::{
     AccountId, BlockVersion, Height, Instruction, Kind, MemberSet, TransferId,
-    ValidatorCryptography, ValidatorIndex, client_protocol::Cursor, peer_protocol::PeerResponse,
+    ValidatorCryptography, ValidatorIndex,
+    client_protocol::Cursor,
+    peer_protocol::{PeerRequest, PeerResponse},
     wire,
 };
 
@@ -671,5 +674,65 @@ fn backfill_finds_the_only_peer_that_answers_after_an_outage() {
             while backfill.write_data().unwrap() {}
         }
         assert!(backfill.get_status().is_finished, "working_peer = {working_peer}");
+    }
+}
+
+/// Returns whether a snapshot loads within 120 s of simulated time, if only its parts use the link.
+fn load_snapshot_at_rate(fixture: &Fixture, bits_per_us: u64) -> bool {
+    let mut download =
+        SnapshotDownload::start(fixture.setup.clone(), MemoryFileSystem::new(1), get_config())
+            .unwrap();
+    let (mut responses, mut busy_until_us) = (Vec::new(), 0);
+    for now_us in (0..120_000_000).step_by(POLL_INTERVAL_US as usize) {
+        for OutgoingRequest { id, request, .. } in download.poll_requests(now_us) {
+            let response = fixture.source.store.handle_peer_request(&request);
+            if matches!(response, PeerResponse::SnapshotParts(_)) {
+                let duration_us = 8 * wire::to_bytes(&response).len() as u64 / bits_per_us;
+                busy_until_us = busy_until_us.max(now_us) + duration_us;
+                responses.push((busy_until_us, id, response));
+            } else {
+                download.handle_response(now_us, id, response);
+            }
+        }
+        for (_, id, response) in responses.extract_if(.., |item| item.0 <= now_us) {
+            download.handle_response(now_us, id, response);
+        }
+        responses.iter().for_each(|(_, id, _)| download.extend_timeout(now_us, *id));
+        while download.write_data().unwrap() {}
+        if download.get_status().is_finished {
+            return true;
+        }
+    }
+    false
+}
+
+/// See `journal/bug-snapshot-restarts-on-slow-link.md`.
+#[test]
+#[should_panic(expected = "the snapshot does not load at 1 Mbit/s")]
+fn known_issue_the_parts_of_a_snapshot_time_out_although_they_keep_arriving() {
+    let fixture = build_fixture_with_open_payments();
+    assert!(load_snapshot_at_rate(&fixture, 10));
+    assert!(load_snapshot_at_rate(&fixture, 1), "the snapshot does not load at 1 Mbit/s");
+}
+
+/// See `journal/bug-snapshot-restarts-on-slow-link.md`.
+#[test]
+#[should_panic(expected = "the peer has dropped a snapshot that is being downloaded")]
+fn known_issue_a_peer_drops_its_snapshot_although_its_parts_are_requested() {
+    let Fixture { mut chain, mut source, .. } = build_fixture_with_open_payments();
+    let response = source.store.handle_peer_request(&PeerRequest::SnapshotHead);
+    let PeerResponse::SnapshotHead(Some(head)) = response else { panic!("{response:?}") };
+    let offer: SnapshotOffer = borsh::from_slice(&head).unwrap();
+    let builder = LedgerBuilder::new(offer.ledger).unwrap();
+    let request = PeerRequest::SnapshotParts(builder.iter_missing_parts().take(1).collect());
+    let has_part = |store: &Store| matches!(store.handle_peer_request(&request), PeerResponse::SnapshotParts(parts) if parts.len() == 1);
+    assert!(has_part(&source.store));
+    for _ in 0..60 {
+        (0..10).for_each(|_| chain.add_block(Vec::new()));
+        source.catch_up(&chain, true).unwrap();
+        assert!(
+            has_part(&source.store),
+            "the peer has dropped a snapshot that is being downloaded"
+        );
     }
 }

@@ -474,4 +474,27 @@ mod tests {
         }
         assert!(last_miss < 3000, "a payload was missing at step {last_miss}");
     }
+
+    /// See `journal/bug-understated-pushes.md`.
+    #[test]
+    #[should_panic(expected = "the cache holds more than the gateway's credit")]
+    fn known_issue_pushes_with_an_understated_payload_length_exceed_the_credit() {
+        let mut cache = PushCache::new(VALIDATOR_COUNT);
+        let payload_hash = pelham_crypto::envelope::hash_envelopes(&[PAYLOAD])[0];
+        for id in 0..1000 {
+            let instruction =
+                Instruction { payload_hash, payload_length: 0, ..build_instruction(id) };
+            let push =
+                VerifiedPush::new(vec![(instruction, PAYLOAD.into())], PayloadOrigin::Gateway);
+            if push.and_then(|push| cache.insert_push(0, ValidatorIndex(0), push)).is_err() {
+                break;
+            }
+        }
+        let stored_bytes: usize =
+            cache.slots.values().flat_map(|slot| &slot.payload).map(Bytes::len).sum();
+        assert!(
+            stored_bytes as i64 <= BASE_CREDIT_BYTES,
+            "the cache holds more than the gateway's credit"
+        );
+    }
 }

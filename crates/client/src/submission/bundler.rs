@@ -159,10 +159,10 @@ fn split_into_bundles<C>(
 
 #[cfg(test)]
 mod tests {
-    use pelham_types::{AccountId, CurrencyCode, MAX_PAYLOAD_BYTES};
+    use pelham_types::{AccountId, CurrencyCode, Kind, MAX_PAYLOAD_BYTES};
 
     use super::*;
-    use crate::LinkedTransfers;
+    use crate::{Cursor, LinkedTransfers};
 
     fn build_items(transfers: Vec<Transfer>) -> Vec<Item<()>> {
         transfers.into_iter().map(|transfer| Item::Transfer((transfer, ()))).collect()
@@ -202,5 +202,18 @@ mod tests {
         assert_eq!(get_bundle_lengths(vec![keyed; 100]), [85, 15]);
         assert_eq!(get_bundle_lengths(vec![large; 17]), [7, 7, 3]);
         assert_eq!(get_bundle_lengths(expiring.into()), [2, 2, 1, 2, 1]);
+    }
+
+    /// Gateways exempt only a bundle without payments from a rate limit. See
+    /// `journal/bug-rate-limit-delays-acceptance.md`.
+    #[test]
+    #[should_panic(expected = "an acceptance shares a bundle with a payment")]
+    fn known_issue_an_acceptance_waits_for_the_rate_limit_of_its_bundle() {
+        let payment = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1);
+        let payment_id = pelham_types::TransferId::from_u128(1);
+        let kind = Kind::Accept { payment_id, first_entry: Cursor::default() };
+        let acceptance = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1).with_kind(kind);
+        let lengths = get_bundle_lengths(vec![payment, acceptance]);
+        assert_eq!(lengths, [1, 1], "an acceptance shares a bundle with a payment");
     }
 }

@@ -1,6 +1,6 @@
 use pelham_types::{
-    CurrencyCode, Instruction, Network, TransferId, ValidatorIndex, client_protocol::Cursor,
-    development::DevelopmentNetwork,
+    Control, CurrencyCode, Instruction, Network, TransferId, ValidatorIndex,
+    client_protocol::Cursor, development::DevelopmentNetwork,
 };
 
 use super::*;
@@ -219,4 +219,22 @@ fn rate_limit_counts_a_large_payload_as_several_transfers() {
         }
         assert_eq!(admitted_count / 8, expected_count / 8, "payloads of {payload_bytes} bytes");
     }
+}
+
+/// See `journal/bug-rate-limit-delays-freeze.md`.
+#[test]
+#[should_panic(expected = "the rate limit refused a freeze")]
+fn known_issue_a_freeze_waits_for_the_debt_of_a_rate_limit() {
+    let bounds = FaultBounds::from_validator_count(6).unwrap();
+    let keys = DevelopmentNetwork::generate(bounds, &mut rand::rng());
+    let network = Network::new(keys.genesis).unwrap();
+    let freeze =
+        Instruction::new_control(TransferId::from_u128(1), Control::Freeze { is_frozen: true });
+    let bundle = Bundle::sign(&network, BANK, &keys.client_keys[0], 0, vec![freeze], &[]);
+    let has_transfers = BundleLoad::new(&bundle).transfer_count > 0;
+    let mut limit = create_limit(6);
+    limit.set_rate_limits([(BANK, Some(200))].into_iter());
+    assert!(limit.is_admitted(0, BANK, has_transfers));
+    limit.record_stored(0, BANK, name_batch(0), build_load(10_000));
+    assert!(limit.is_admitted(5_000_000, BANK, has_transfers), "the rate limit refused a freeze");
 }

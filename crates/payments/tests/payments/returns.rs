@@ -1,5 +1,7 @@
 //! A return's id follows from its `RtrId`, and slots keep all returns within their original.
 
+use std::time::Duration;
+
 use pelham_client::Transfer;
 use pelham_types::{
     IdElement::{EndToEndId, Uetr},
@@ -377,4 +379,35 @@ fn a_return_that_is_resolved_before_its_original_never_pays() {
     fixture
         .assert_statuses(CREDITOR, [(resolved, "RJCT AB03"), (build_return("R-2", "20"), "ACSC")]);
     assert_eq!(fixture.get_net_paid_amount(), 10_550);
+}
+
+/// See `journal/bug-large-return-message.md`.
+#[test]
+#[should_panic(expected = "no retry reaches the last return")]
+fn known_issue_retries_of_a_large_message_time_out_on_its_settled_returns() {
+    const SETTLED_COUNT: usize = 12_000;
+    const TIMEOUT: Duration = Duration::from_millis(300);
+    let fixture = Fixture::new(Uetr);
+    let credits = (1..=SETTLED_COUNT as u32 + 2)
+        .map(|number| Credit { message_id: 1, ..Credit::new(number) });
+    let returns = Vec::from_iter((1..).zip(credits.clone()).map(|(number, credit)| {
+        Transaction::from(Return {
+            message_id: 1,
+            original: credit.to_original(),
+            ..build_named_return(number, 100)
+        })
+    }));
+    fixture.execute_request(DEBTOR, &Request::Submit(credits.map(Into::into).collect()));
+    fixture.execute_request(CREDITOR, &Request::Submit(returns[..SETTLED_COUNT].into()));
+    assert_eq!(fixture.get_net_paid_amount(), 200);
+    let submit_until_timeout = |returns: &[Transaction]| {
+        let request = Request::Submit(returns.into());
+        fixture.run_session(CREDITOR, async |session| {
+            tokio::time::timeout(TIMEOUT, request.execute_request(session)).await.ok();
+        });
+    };
+    submit_until_timeout(&returns[SETTLED_COUNT + 1..]);
+    assert_eq!(fixture.get_net_paid_amount(), 100, "TIMEOUT suffices for one return");
+    (0..3).for_each(|_| submit_until_timeout(&returns[..=SETTLED_COUNT]));
+    assert_eq!(fixture.get_net_paid_amount(), 0, "no retry reaches the last return");
 }
