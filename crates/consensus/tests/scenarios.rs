@@ -446,6 +446,20 @@ fn only_the_first_later_proposal_without_batches_of_a_peer_gets_a_vote() {
     assert_eq!(scenario.consensus.get_round(), 11);
 }
 
+/// The peer has restarted in the round, and has proposed another unavailable batch.
+#[test]
+fn proposal_without_batches_gets_a_vote_after_two_invalid_blocks_under_its_tag() {
+    let (mut scenario, _) = stall_on_unavailable_batches(5);
+    let parent = scenario.consensus.get_notarization();
+    let batch = BatchId { name: BatchName { round: 8, ..BATCH.name }, ..BATCH };
+    let restarted = scenario.build_proposal(1, parent, 0, &[batch]);
+    scenario.receive_message(1, ConsensusMessage::Relay(restarted));
+    assert_eq!(scenario.take_step(TIMEOUTS.stall_us).votes, []);
+    let empty = scenario.build_proposal(1, parent, 0, &[]);
+    scenario.receive_message(1, ConsensusMessage::Proposal(empty.clone()));
+    assert_eq!(scenario.take_step(0).votes, [empty]);
+}
+
 /// A restarted peer has proposed a second block under a tag that the validator has voted under.
 #[test]
 fn overdue_round_adopts_any_block_with_a_weak_quorum() {
