@@ -86,22 +86,24 @@ impl StorageReport {
     }
 }
 
-pub(crate) fn describe_loss(lost_segment_count: u64) -> String {
+fn describe_loss(lost_segment_count: u64) -> String {
     format!(
         "{lost_segment_count} archived segments are missing or unreadable, and the validator is \
          restoring their data from its peers; remove any expiry rule, and replace no other disk"
     )
 }
 
-/// Returns the damage in the data directory that is not yet repaired, and its remedy.
+/// Returns the damage in the data directory or the archive that is not yet repaired, and its remedy.
 pub(crate) fn describe_damage(store: &Store) -> Option<String> {
     if store.damage.is_index_damaged() {
         return Some("the ID index is damaged; check the disk, and restart the validator".into());
     }
-    let name = store.damage.list_unrestored_files().into_iter().next().or_else(|| {
-        (store.damage.has_heights() && store.archive.count_lost_segments() == 0)
-            .then(|| "a file or an object".into())
-    })?;
+    let local_name = store.damage.list_unrestored_files().into_iter().next();
+    let name = match (local_name, store.archive.count_lost_segments()) {
+        (Some(name), _) => name,
+        (None, 0) => store.damage.has_heights().then(|| "a file or an object".into())?,
+        (None, lost_segment_count) => return Some(describe_loss(lost_segment_count)),
+    };
     Some(format!(
         "{name} is damaged or missing, and the validator is checking its history and restoring it \
          from its peers; check the disk, and replace no other disk"
@@ -471,7 +473,21 @@ pub(crate) fn can_retry(error: &StoreError) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use pelham_execution::{open_store, testing::TestChain};
+    use pelham_storage::DiskFileSystem;
+
     use super::*;
+
+    /// The readiness of validators and of observers both depend on this description.
+    #[test]
+    fn lost_archived_segment_is_described_as_damage() {
+        let (directory, network) = (tempfile::tempdir().unwrap(), TestChain::new(4, 1).network);
+        let file_system = Arc::new(DiskFileSystem::open(directory.path()).unwrap());
+        let (store, _) = open_store(file_system, network, ValidatorIndex(0)).unwrap();
+        assert_eq!(describe_damage(&store), None);
+        store.archive.set_lost_segment_count(2);
+        assert_eq!(describe_damage(&store), Some(describe_loss(2)));
+    }
 
     #[test]
     fn full_disk_is_attributed_to_the_ids_only_if_they_take_over_a_quarter() {
