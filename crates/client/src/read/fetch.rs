@@ -142,30 +142,6 @@ impl<'a> Fetch<'a> {
         target_count: usize,
         verify: impl Fn(ServerMessage) -> F,
     ) -> Result<T, ReadError> {
-        if self.reader.endpoint.options.observer_address.is_some() || self.pinned == Some(OBSERVER)
-        {
-            let Self { reader, request, deadline, .. } = self;
-            if self.pinned == Some(OBSERVER) {
-                return Box::pin(reader.read_from_observer(request, *deadline, verify)).await;
-            }
-            if self.pinned.is_none()
-                && let Some(answer) =
-                    Box::pin(reader.try_observer(request, *deadline, &verify)).await
-            {
-                return Ok(answer);
-            }
-        }
-        let validator_count = self.reader.endpoint.validator_order.len();
-        if let Some(validator) = self.pinned.filter(|&x| usize::from(x) >= validator_count) {
-            return Err(ReadError::UnknownValidator(validator));
-        }
-        let (mut missing_count, answer_count) = (1, self.answered.len());
-        if answer_count > 0 || !self.may_get_proof {
-            missing_count = target_count.saturating_sub(answer_count).max(1);
-        }
-        if answer_count > 0 {
-            self.cause = format!("only {answer_count} of {target_count} validators agreed");
-        }
         let (deadline, peers, reader) = (self.deadline, self.peers, self.reader);
         let (is_part, is_page, pinned) = (self.part.is_some(), self.is_page_request(), self.pinned);
         let is_entry_read =
@@ -182,6 +158,27 @@ impl<'a> Fetch<'a> {
                 sleep(Duration::from_micros(PACING_INTERVAL_US)).await;
             }
         });
+        if pinned == Some(OBSERVER) {
+            return Box::pin(reader.read_from_observer(&self.request, timeout, verify)).await;
+        }
+        if pinned.is_none()
+            && reader.endpoint.options.observer_address.is_some()
+            && let Some(answer) =
+                Box::pin(reader.try_observer(&self.request, deadline, &verify)).await
+        {
+            return Ok(answer);
+        }
+        let validator_count = self.reader.endpoint.validator_order.len();
+        if let Some(validator) = self.pinned.filter(|&x| usize::from(x) >= validator_count) {
+            return Err(ReadError::UnknownValidator(validator));
+        }
+        let (mut missing_count, answer_count) = (1, self.answered.len());
+        if answer_count > 0 || !self.may_get_proof {
+            missing_count = target_count.saturating_sub(answer_count).max(1);
+        }
+        if answer_count > 0 {
+            self.cause = format!("only {answer_count} of {target_count} validators agreed");
+        }
         // The timeout ends the wait for responses, but not the verification of those that have arrived.
         let mut is_expired = false;
         loop {

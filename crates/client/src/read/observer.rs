@@ -3,7 +3,7 @@
 //! The observer gets no trust. It is asked only for answers with a proof, and its word counts toward
 //! no claim, so it needs no authentication either.
 
-use std::{io, time::Duration};
+use std::{io, pin::pin, time::Duration};
 
 use parking_lot::Mutex;
 use pelham_tls::{
@@ -64,29 +64,37 @@ impl Reader {
             .ok()
     }
 
-    /// Repeats `request` to the observer alone until `deadline`.
+    /// Repeats `request` to the observer alone until `timeout` completes. That ends the wait for a
+    /// response, but not its verification.
     pub(super) async fn read_from_observer<T, F: Future<Output = Result<T, InvalidResponse>>>(
         &self,
         request: &ClientRequest,
-        deadline: Instant,
+        timeout: impl Future<Output = ()>,
         verify: impl Fn(ServerMessage) -> F,
     ) -> Result<T, ReadError> {
         if self.endpoint.options.observer_address.is_none() {
             let reason = "the read names the observer, but observer_address is not set".into();
             return Err(ReadError::InvalidRequest { reason });
         }
-        let mut cause = "no answer".to_owned();
-        let read = async {
-            loop {
-                match self.ask_observer(request, &verify).await {
-                    Ok(answer) => return answer,
-                    Err(reason) => cause = reason,
+        let (mut timeout, mut cause, mut delay) = (pin!(timeout), "no answer".to_owned(), None);
+        loop {
+            let send_request = async {
+                if let Some(delay) = delay {
+                    sleep(delay).await;
                 }
-                sleep(self.retry_delay).await;
+                self.connections.send_request(OBSERVER, request.clone()).await
+            };
+            let response = tokio::select! {
+                biased;
+                response = send_request => response,
+                () = &mut timeout => break,
+            };
+            match judge_response(OBSERVER, response, &verify).await {
+                Ok(answer) => return Ok(answer),
+                Err((_, reason)) => (cause, delay) = (reason, Some(self.retry_delay)),
             }
-        };
-        let result = timeout_at(deadline, read).await;
-        result.map_err(|_| self.build_timeout_error(&format!("the observer: {cause}")))
+        }
+        Err(self.build_timeout_error(&format!("the observer: {cause}")))
     }
 
     async fn ask_observer<T, F: Future<Output = Result<T, InvalidResponse>>>(

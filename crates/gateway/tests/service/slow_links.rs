@@ -18,7 +18,10 @@ use pelham_client::{
     TransferResult,
 };
 use pelham_execution::testing::EUR;
-use pelham_types::{AccountId, Network, ValidatorIndex, client_protocol::PayloadResult};
+use pelham_types::{
+    AccountId, Network, ValidatorIndex,
+    client_protocol::{OBSERVER, PayloadResult},
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
     net::{TcpListener, TcpStream},
@@ -109,6 +112,18 @@ async fn start_fixture() -> Arc<Fixture> {
     Fixture::start().await
 }
 
+/// Returns the address of a proxy that forwards connections to `address` over `link`.
+async fn start_proxy(link: Arc<Link>, address: String) -> String {
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = proxy.accept().await {
+            tokio::spawn(link.clone().forward_connection(client, address.clone()));
+        }
+    });
+    proxy_address
+}
+
 /// Returns a client that reaches each validator over its element of `links`.
 async fn create_remote_client(fixture: &Fixture, links: [&Arc<Link>; 6]) -> Client {
     let options = ClientOptions { read_timeout: TIMEOUT, ..Default::default() };
@@ -122,14 +137,7 @@ async fn create_remote_client_with(
 ) -> Client {
     let mut genesis = fixture.network.genesis.clone();
     for (member, link) in genesis.members.iter_mut().zip(links.map(Arc::clone)) {
-        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let proxy_address = proxy.local_addr().unwrap().to_string();
-        let address = std::mem::replace(&mut member.service_address, proxy_address);
-        tokio::spawn(async move {
-            while let Ok((client, _)) = proxy.accept().await {
-                tokio::spawn(link.clone().forward_connection(client, address.clone()));
-            }
-        });
+        member.service_address = start_proxy(link, member.service_address.clone()).await;
     }
     let key = fixture.chain.lock().keys.client_keys[usize::from(MEMBER)].clone();
     Client::new(Arc::new(Network::new(genesis).unwrap()), MEMBER, key, options).unwrap()
@@ -284,6 +292,26 @@ async fn stream_page_that_exceeds_the_read_timeout_arrives_with_few_copies() {
 async fn block_page_that_exceeds_the_read_timeout_arrives_with_few_copies() {
     let factor = count_page_copies(create_slow_link, count_block_entries).await;
     assert!(factor < 1.8, "the page was downloaded {factor} times");
+}
+
+/// A client does not authenticate its observer, so a validator's listener can stand in for one.
+#[tokio::test(start_paused = true)]
+async fn page_from_the_observer_that_exceeds_the_read_timeout_arrives() {
+    let fixture = start_with_large_page().await;
+    let create_client = async || {
+        let (link, read_timeout) = create_slow_link();
+        let address = fixture.network.genesis.members[0].service_address.clone();
+        let observer_address = Some(start_proxy(link, address).await);
+        let options = ClientOptions { read_timeout, observer_address, ..Default::default() };
+        fixture.create_client_with(MEMBER, options)
+    };
+    let read = ReadOptions { validator: Some(OBSERVER), ..Default::default() };
+    let clients = (create_client().await, create_client().await);
+    let counts = tokio::join!(
+        count_first_page_entries(&clients.0, read),
+        count_block_entries(&clients.1, read)
+    );
+    assert!(counts.0.unwrap() >= PAGE_ENTRY_COUNT && counts.1.unwrap() >= PAGE_ENTRY_COUNT);
 }
 
 /// Every validator is silent for long enough that unlimited hedges would reach all six.
