@@ -61,13 +61,19 @@ impl Store {
     }
 
     /// Returns `account` after the certified height. Returns `None` if it does not exist there, if
-    /// that height precedes rule version 4, and after a restart until a later height is certified.
+    /// that height precedes rule version 4, or is below the checkpoint at which the store was opened.
     pub fn get_account(&self, account: AccountId) -> Result<Option<CertifiedAccount>> {
-        let Some(block) = self.get_cached_block(self.get_certified_height()) else {
-            return Ok(None);
-        };
-        let proof = self.detect_damage(|| self.load_header_proof(block.header))?;
-        Ok(block.accounts.as_ref().and_then(|accounts| accounts.prove_account(account, proof)))
+        let height = self.get_certified_height();
+        if let Some(block) = self.get_cached_block(height)
+            && let Some(accounts) = &block.accounts
+        {
+            let proof = self.detect_damage(|| self.load_header_proof(block.header))?;
+            return Ok(accounts.prove_account(account, proof));
+        }
+        let opened = self.opened_accounts.lock().clone();
+        let Some((_, mut accounts)) = opened.filter(|(x, _)| *x == height) else { return Ok(None) };
+        accounts.state_proof = self.get_state_proof(height)?;
+        Ok(self.get_header_proof(height)?.and_then(|proof| accounts.prove_account(account, proof)))
     }
 
     /// Returns the state after `height`, or `None` if that is not certified or has header version 1.

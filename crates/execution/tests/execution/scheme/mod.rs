@@ -228,6 +228,19 @@ fn store_agrees_with_the_model_across_power_losses_and_a_snapshot() {
 }
 
 #[test]
+fn reopened_store_proves_accounts_before_it_executes_another_block() {
+    let chain = Workload::generate(2, 40).chain;
+    let (disk, validator) = execute_chain(&chain, true);
+    let expected = validator.store.get_account(AccountId(1)).unwrap().unwrap();
+    drop(validator);
+    let store = crate::open_validator(&disk, &chain).unwrap().store;
+    assert_eq!(store.get_account(AccountId(1)).unwrap(), Some(expected.clone()));
+    // This caches a rebuilt block, which has no accounts.
+    store.get_block(chain.get_height()).unwrap().unwrap();
+    assert_eq!(store.get_account(AccountId(1)).unwrap(), Some(expected));
+}
+
+#[test]
 fn altered_account_or_activity_does_not_verify() {
     let chain = Workload::generate(2, 40).chain;
     let store = execute_chain(&chain, true).1.store;
