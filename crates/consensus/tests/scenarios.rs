@@ -6,8 +6,8 @@ mod support;
 use std::sync::Arc;
 
 use pelham_types::{
-    BatchId, BatchName, BlockId, Cryptography, Digest, FullBlock, MAX_STEP_US, Proposal,
-    ValidatorIndex,
+    BATCH_WINDOW_ROUNDS, BatchId, BatchName, BlockId, Cryptography, Digest, FullBlock, MAX_STEP_US,
+    Proposal, ValidatorIndex,
     frame::{ConsensusMessage, PartialCertificate},
 };
 use support::{Scenario, Sent, TIMEOUTS};
@@ -444,6 +444,20 @@ fn only_the_first_later_proposal_without_batches_of_a_peer_gets_a_vote() {
     scenario.receive_votes(0..3, &later_proposals[1].1);
     scenario.take_step(1);
     assert_eq!(scenario.consensus.get_round(), 11);
+}
+
+#[test]
+fn second_proposal_is_recent_until_its_round_has_left_the_batch_window() {
+    let (mut scenario, _) = stall_on_unavailable_batches(0);
+    assert!(!scenario.consensus.has_recent_second_proposal());
+    scenario.take_step(2 * TIMEOUTS.stall_us);
+    for (age, expected) in
+        [(1, true), (BATCH_WINDOW_ROUNDS, true), (BATCH_WINDOW_ROUNDS + 1, false)]
+    {
+        let parent = scenario.build_notarization(BlockId { round: 9 + age, digest: Digest::ZERO });
+        scenario.receive_message(0, ConsensusMessage::Notarization(parent));
+        assert_eq!(scenario.consensus.has_recent_second_proposal(), expected, "age {age}");
+    }
 }
 
 /// The peer has restarted in the round, and has proposed another unavailable batch.

@@ -45,6 +45,15 @@ fn round_ends_although_no_first_proposal_is_valid_for_another_validator() {
     run_scenario(scenario.with_faults(Family::Rotate));
 }
 
+/// The batches that had stalled one round were proposed again, and stalled the following rounds too.
+#[test]
+fn selective_acks_under_rotating_cut_offs_keep_the_latency_limits() {
+    for seed in [920_016, 920_195, 920_246] {
+        let scenario = Scenario::new(seed, 6, 8 * SECOND_US).unwrap().with_faults(Family::Rotate);
+        run_scenario(Scenario { strategy: Some(Strategy::SelectiveAcks), ..scenario });
+    }
+}
+
 /// Each hash map has its own random keys, so this also fails if their order reaches any message.
 #[test]
 fn same_seed_gives_the_same_trace() {
