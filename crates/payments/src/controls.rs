@@ -3,8 +3,11 @@
 //! A request has no id of its own. So the changes of each control that the client key can both set and remove
 //! take consecutive ids, which start anew in each period of ledger time. A delayed copy then finds its id in
 //! use, or expires with its period. Any other control can only get stricter, and is sent without a read.
+//!
+//! Requests are ordered by their arrival on the network's clocks, which each change states in its nonce. A
+//! block's time cannot order them, because it trails those clocks by a varying amount, and stops in a halt.
 
-use std::time::Duration;
+use std::{num::NonZeroU64, time::Duration};
 
 use futures_util::future::try_join_all;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
@@ -17,15 +20,42 @@ use crate::{Ledger, OperationResult, Unavailable};
 /// Bounds the ids that a request reads, and keeps their entries out of the archive.
 const PERIOD_MS: u64 = 600_000;
 const LOOKUP_COUNT: u32 = 4;
-/// Up to this age, a request is concurrent with a change that was certified after its arrival, and follows it.
+/// Up to this age, a request is concurrent with one that has arrived after it, and follows that.
 /// The caller of an older one may have given up, and made that change.
 const MAX_CONCURRENT_AGE: Duration = Duration::from_secs(1);
+/// Arrival times that differ by no more than this are equal within the precision of the clocks' readings.
+const MAX_CLOCK_ERROR_MS: i32 = 100;
 
 /// The position of one change among those of its control.
 #[derive(Clone, Copy)]
 struct ChangePosition {
     period: u64,
     index: u32,
+}
+
+/// The lowest 32 bits of the network's time in milliseconds at which a request has arrived.
+#[derive(Clone, Copy)]
+struct ArrivalTime(u32);
+
+impl ArrivalTime {
+    fn new(network_time_ms: u64, age: Duration) -> Self {
+        Self(network_time_ms.saturating_sub(age.as_millis() as u64) as u32)
+    }
+
+    /// Gives `transfer` a nonce with this time in its upper half. That is part of a stored format.
+    fn add_nonce(self, transfer: Transfer) -> Transfer {
+        let transfer = transfer.with_nonce();
+        let random_bits = transfer.nonce.map_or(1, |nonce| nonce.get() as u32 | 1);
+        let nonce = NonZeroU64::new(u64::from(self.0) << 32 | u64::from(random_bits));
+        Transfer { nonce, ..transfer }
+    }
+
+    /// Returns whether the request that has made `change` has arrived later.
+    fn precedes_change(self, change: &CertifiedEntry) -> bool {
+        let nonce = change.get_entry().instruction.nonce;
+        let delay_ms = nonce.map(|nonce| ((nonce.get() >> 32) as u32).wrapping_sub(self.0) as i32);
+        delay_ms.is_none_or(|delay_ms| delay_ms > MAX_CLOCK_ERROR_MS)
+    }
 }
 
 /// Returns whether the client key alone can undo the control that `instruction` sets.
@@ -73,6 +103,8 @@ async fn set_reversible_control(
     let mut time_ms = ledger.fetch_recent_header().await?.time_ms;
     let arrival_ms = time_ms.saturating_sub(arrived_at.elapsed().as_millis() as u64);
     let mut position = ChangePosition { period: arrival_ms / PERIOD_MS, index: 0 };
+    let network_time_ms = ledger.fetch_network_time_ms().await?;
+    let arrival = ArrivalTime::new(network_time_ms, arrived_at.elapsed());
     let (transfer, mut later_change) = (Transfer::from_instruction(instruction), None);
     loop {
         let mut entries = find_changes(ledger, &instruction, position).await?;
@@ -86,7 +118,7 @@ async fn set_reversible_control(
                 return Ok(report_later_change(&transfer, entry));
             }
             let expires_at_ms = Some((position.period + 1) * PERIOD_MS - 1);
-            let attempt = Transfer { expires_at_ms, ..transfer.clone() };
+            let attempt = arrival.add_nonce(Transfer { expires_at_ms, ..transfer.clone() });
             let result =
                 ledger.submit_transfer(attempt.with_id(position.derive_id(&instruction))).await;
             let entry = result.get_entry().ok_or(Unavailable)?.clone();
@@ -98,7 +130,7 @@ async fn set_reversible_control(
         for entry in entries {
             position.index += 1;
             time_ms = time_ms.max(entry.get_header().time_ms);
-            if entry.get_outcome() == Outcome::Recorded && entry.get_header().time_ms > arrival_ms {
+            if entry.get_outcome() == Outcome::Recorded && arrival.precedes_change(&entry) {
                 later_change = Some(entry);
             }
         }
@@ -123,7 +155,7 @@ fn report_later_change(transfer: &Transfer, entry: CertifiedEntry) -> OperationR
         return OperationResult::Outcome(TransferResult::Certified(entry));
     }
     OperationResult::Refusal(format!(
-        "this request had no effect: while it was delayed, another one set the control at height {}; \
+        "this request had no effect: while it was delayed, a later one set the control at height {}; \
          read the account, and send it again if it is still meant",
         entry.get_header().height
     ))

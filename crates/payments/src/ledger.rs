@@ -46,8 +46,8 @@ pub trait Ledger: Sync {
     /// Waits until the member's returns of earlier releases have used up their `RtrId`.
     fn wait_for_return_ids(&self) -> impl Future<Output = Result<(), Unavailable>> + Send;
 
-    /// Like [`Client::transfer`](pelham_client::Client::transfer), with a new nonce. An open payment
-    /// gets its final outcome if it has one, or if [`Self::get_terms`] waits for that.
+    /// Like [`Client::transfer`](pelham_client::Client::transfer), with a new nonce unless it has one. An open
+    /// payment gets its final outcome if it has one, or if [`Self::get_terms`] waits for that.
     fn submit_transfer(&self, transfer: Transfer) -> impl Future<Output = TransferResult> + Send;
 
     /// Like [`Client::submit_link`](pelham_client::Client::submit_link), with new nonces. Returns each
@@ -100,6 +100,9 @@ pub trait Ledger: Sync {
 
     /// Returns a header that was the newest at some time during the current request.
     fn fetch_recent_header(&self) -> impl Future<Output = Result<Header, Unavailable>> + Send;
+
+    /// Like [`Client::read_network_time_ms`](pelham_client::Client::read_network_time_ms).
+    fn fetch_network_time_ms(&self) -> impl Future<Output = Result<u64, Unavailable>> + Send;
 
     /// Waits until the certified ledger time is at least `time_ms`.
     fn wait_until_time(&self, time_ms: u64)

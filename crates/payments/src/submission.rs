@@ -351,7 +351,8 @@ impl Submission {
         }
         legacy::wait_for_migration(self).await.ok()?;
         self.wait_for_routing_date(std::slice::from_ref(&transfer)).await.ok()?;
-        let (client, transfer) = (self.get_client(), transfer.with_nonce());
+        let transfer = if transfer.nonce.is_some() { transfer } else { transfer.with_nonce() };
+        let client = self.get_client();
         if self.may_refuse.swap(false, Ordering::Relaxed) {
             let result = client.try_submit(transfer);
             self.is_refused
@@ -618,6 +619,10 @@ impl Ledger for Submission {
             Some(header) => Ok(header),
             None => Ok(*known.insert(self.fetch_latest_header().await?)),
         }
+    }
+
+    async fn fetch_network_time_ms(&self) -> Result<u64, Unavailable> {
+        self.run_read(READ_WEIGHT, || self.get_client().read_network_time_ms()).await
     }
 
     async fn wait_until_time(&self, time_ms: u64) -> Result<(), Unavailable> {

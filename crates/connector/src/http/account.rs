@@ -15,7 +15,6 @@ use pelham_scheme::{
 };
 use pelham_types::{AccountId, Configuration, OPERATOR, Outcome, TransferId};
 use serde::Deserialize;
-use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::{
@@ -78,7 +77,7 @@ pub(super) async fn set_control(
     State(service): State<Arc<Service>>,
     request: Request,
 ) -> Result<Json<AccountView>, ApiError> {
-    let arrived_at = Instant::now();
+    let arrived_at = service.pauses.get_earliest_arrival();
     let (body, _permit) = service.admission.read_body(request).await?;
     let request: ControlRequest = parse_json(&body).map_err(ApiError::from_invalid_request)?;
     let member = require_account(service.client.get_member())?;

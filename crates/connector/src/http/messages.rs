@@ -15,7 +15,7 @@ use pelham_iso20022::{
     pacs002::{Original, Status, StatusReport, TransactionStatus},
 };
 use pelham_payments::{
-    Priority, SettlementMode, Terms,
+    Priority, SettlementMode, Terms, Unavailable,
     message::get_routing,
     message::{MessageLink, PreparedMessage, render_report},
 };
@@ -255,7 +255,7 @@ async fn settle_message(
         .map_err(ApiError::from_invalid_request)?;
     let link = match purpose {
         Purpose::Submit { terms, is_linked } if is_linked || legs.is_some() => {
-            Some(Box::pin(resolve_link(&service, terms, legs)).await?)
+            Box::pin(resolve_link(&service, terms, (&body, legs))).await?
         }
         _ => None,
     };
@@ -308,22 +308,41 @@ async fn settle_message(
     run_uncancelable(permits, settlement).await
 }
 
+/// Returns `None` if the directory refuses `legs`, and the transactions of `message` are already certified as legs.
 async fn resolve_link(
     service: &Service,
     terms: Terms,
-    legs: Option<Vec<LegRequest>>,
-) -> Result<MessageLink, ApiError> {
+    (message, legs): (&Bytes, Option<Vec<LegRequest>>),
+) -> Result<Option<MessageLink>, ApiError> {
     if terms.mode.is_some() || terms.priority.is_some() {
         return Err(ApiError::from_invalid_request("a link has no mode and no priority"));
     }
-    let Some(legs) = legs else { return Ok(MessageLink::Transactions) };
+    let Some(legs) = legs else { return Ok(Some(MessageLink::Transactions)) };
     let member = service.client.get_member();
     let parse = |configuration: &Configuration| {
         build_message_link(get_routing(&service.client, configuration), member, &legs, None)
-            .map_err(|error| ApiError::from_invalid_request(error.message))
     };
     service.client.read_network_time_ms().await?;
-    service.check_configuration(parse).await
+    let check = |configuration: &Configuration| {
+        parse(configuration).map_err(|error| ApiError::from_invalid_request(error.message))
+    };
+    let refusal = match service.check_configuration(check).await {
+        Ok(link) => return Ok(Some(link)),
+        Err(refusal) => refusal,
+    };
+    let configuration = service.get_configuration();
+    if !parse(&configuration).is_err_and(|error| error.unresolved_ids.is_some()) {
+        return Err(refusal);
+    }
+    let routing = get_routing(&service.client, &configuration);
+    let message = run_cpu_job(message.len(), || PreparedMessage::new(routing, member, message));
+    match message.has_certified_legs(&service.settler.begin_submission()).await {
+        Ok(true) => Ok(None),
+        Ok(false) => Err(refusal),
+        Err(Unavailable) => Err(ApiError::from_unavailable(
+            "the directory refuses the legs, and their earlier outcomes cannot be read",
+        )),
+    }
 }
 
 impl MessageQuery {

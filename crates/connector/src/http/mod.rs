@@ -19,6 +19,7 @@ mod metrics;
 mod middleware;
 mod open_payments;
 mod openapi;
+mod pauses;
 mod policy;
 mod poll_retries;
 mod reads;
@@ -57,13 +58,17 @@ use tokio_util::sync::CancellationToken;
 pub use transfer_request::{RequestError, parse_batch, parse_transfer};
 pub use write_buffer::WriteBuffer;
 
-use self::{admission::Admission, error::ApiError, metrics::Metrics, policy::PolicyReceiver};
+use self::{
+    admission::Admission, error::ApiError, metrics::Metrics, pauses::PauseDetector,
+    policy::PolicyReceiver,
+};
 
 /// What all requests share.
 struct Service {
     client: Client,
     settler: Settler,
     admission: Admission,
+    pauses: Arc<PauseDetector>,
     metrics: Arc<Metrics>,
     policy: PolicyReceiver,
     idle_readers: stream::IdleReaders,

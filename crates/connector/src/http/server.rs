@@ -151,6 +151,7 @@ impl Server {
             client,
             settler,
             admission,
+            pauses: super::PauseDetector::start(),
             metrics,
             policy: policy_loader.subscribe(),
             idle_readers: Default::default(),

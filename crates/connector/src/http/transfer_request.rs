@@ -169,6 +169,10 @@ impl TransferRequest<'_> {
         )
         .map_err(|rejection| match rejection.reason {
             Reason::UnknownCurrency => build_unresolved(rejection.detail),
+            // Under another directory, a member other than the debtor settles for the creditor.
+            Reason::Forbidden if parties.has_indirect_creditor() => {
+                build_unresolved(rejection.detail)
+            }
             _ => rejection.detail.into(),
         })?;
         parties.check_limit(payment.currency, payment.amount).map_err(build_unresolved)?;

@@ -3,11 +3,11 @@
 mod own_legs;
 
 use pelham_client::{LinkedTransfers, Mode, Transfer, TransferResult};
-use pelham_types::{AccountId, Link, LinkLeg, MAX_LINK_LEGS};
+use pelham_types::{AccountId, Link, LinkLeg, MAX_LINK_LEGS, TransferId};
 
 use self::own_legs::LegTransfers;
 pub use self::own_legs::OwnLegs;
-pub(crate) use self::own_legs::find_conflict_height;
+pub(crate) use self::own_legs::{find_conflict_height, get_link};
 use crate::{
     Submission,
     terms::{check_timeout, select_waiting_timeout},
@@ -64,6 +64,12 @@ impl LinkDocument {
         let document = Self::new(legs, timeout_ms.into_iter().chain(self.timeout_ms).min()).ok();
         (document.filter(|document| document.link == self.link))
             .ok_or_else(|| "the member's legs of the link differ from the transactions".into())
+    }
+
+    /// Returns the creditor of the leg `id` of `debtor`.
+    pub(crate) fn find_creditor(&self, debtor: AccountId, id: TransferId) -> Option<AccountId> {
+        let mut legs = self.legs.iter();
+        legs.find(|(other, leg)| (*other, leg.id) == (debtor, id)).map(|(_, leg)| leg.creditor)
     }
 
     /// Returns the legs that `member` pays, in the document's order.

@@ -2,7 +2,7 @@
 
 use futures_util::future::{join_all, try_join_all};
 use pelham_client::{CertifiedEntry, LinkedTransfers, Transfer, TransferResult};
-use pelham_types::{Height, Kind, Link, LinkLeg};
+use pelham_types::{AccountId, Height, Kind, Link};
 
 use super::{LinkDocument, list_terms};
 use crate::{Ledger, Unavailable, links::find_conflicting_payment};
@@ -86,24 +86,46 @@ impl OwnLegs {
         let lookups =
             legs.iter().map(|(debtor, leg)| ledger.find_entry(*debtor, leg.id, min_height));
         let entries = try_join_all(Vec::from_iter(lookups)).await?;
-        let (mut terms, mut own_entries): (Vec<LinkLeg>, _) = (list_terms(legs), Vec::new());
-        for ((terms, (debtor, leg)), entry) in terms.iter_mut().zip(legs).zip(entries) {
-            let (Some(entry), is_own) = (entry, *debtor == ledger.get_member()) else { continue };
-            if is_own || leg.has_indirect_creditor {
-                terms.creditor = entry.get_entry().instruction.creditor;
-            }
-            own_entries.extend(is_own.then_some(entry));
+        let is_own = |index: &usize| legs[*index].0 == ledger.get_member();
+        let own_entries = (0..legs.len()).filter(is_own).map(|index| entries[index].clone());
+        let Some(own_entries) = own_entries.collect::<Option<Vec<_>>>() else { return Ok(None) };
+        let (link, height) = (get_link(&own_entries[0]), own_entries[0].get_header().height);
+        if link.is_none() || own_entries.iter().any(|entry| get_link(entry) != link) {
+            return Ok(None);
         }
-        let earlier_link = Link::new(&terms);
-        let is_leg = |entry: &CertifiedEntry| match entry.get_entry().instruction.kind {
-            Kind::LinkedTransfer { link } | Kind::LinkedReservation { link, .. } => {
-                Some(link) == earlier_link
+        let configuration = ledger.get_configuration();
+        let (mut terms, mut unresolved_indexes) = (list_terms(legs), Vec::new());
+        for (index, (_, leg)) in legs.iter().enumerate() {
+            // A member whose account is newer than the link was an indirect participant.
+            let account = configuration.get_account(leg.creditor);
+            let first_key = account.and_then(|account| account.keys.get_records().first());
+            let is_new_member = first_key.is_some_and(|key| key.added_height >= height);
+            if is_own(&index) || leg.has_indirect_creditor || is_new_member {
+                match entries[index].as_ref().filter(|entry| get_link(entry) == link) {
+                    Some(entry) => terms[index].creditor = entry.get_entry().instruction.creditor,
+                    None => unresolved_indexes.push(index),
+                }
             }
-            _ => false,
+        }
+        // No entry states the former creditor of a leg that its debtor has not submitted under that directory.
+        let has_former_creditor = |index: usize| {
+            let mut terms = terms.clone();
+            (0..).map(AccountId).take(configuration.members.len()).any(|creditor| {
+                terms[index].creditor = creditor;
+                Link::new(&terms) == link
+            })
         };
         let is_repeat =
-            own_entries.len() == self.get_transfers().len() && own_entries.iter().all(is_leg);
+            Link::new(&terms) == link || unresolved_indexes.into_iter().any(has_former_creditor);
         Ok(is_repeat.then_some(own_entries))
+    }
+}
+
+/// Returns the link of which `entry` is a leg.
+pub(crate) fn get_link(entry: &CertifiedEntry) -> Option<Link> {
+    match entry.get_entry().instruction.kind {
+        Kind::LinkedTransfer { link } | Kind::LinkedReservation { link, .. } => Some(link),
+        _ => None,
     }
 }
 

@@ -5,10 +5,13 @@ use pelham_iso20022::{
     IdElement, Reason, Rejection,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{Height, TransferId};
+use pelham_types::{Height, MAX_LINK_LEGS, TransferId};
 
-use super::transaction::PreparedTransaction;
-use crate::{Ledger, LinkDocument, OwnLegs, Unavailable, link_document::find_conflict_height};
+use super::{PreparedMessage, transaction::PreparedTransaction};
+use crate::{
+    Ledger, LinkDocument, OwnLegs, Unavailable,
+    link_document::{find_conflict_height, get_link},
+};
 
 /// What the transactions of a message are linked with.
 #[derive(Clone, Debug)]
@@ -37,13 +40,28 @@ impl MessageLink {
         let statuses = match self.build_own_legs(ledger, &legs) {
             Ok(own_legs) => submit_legs(ledger, &legs, &own_legs).await,
             Err(detail) => {
-                let refusals = legs
-                    .iter()
-                    .map(|(item, id)| item.refuse(ledger, Some(*id), reject_leg(&detail)));
+                let (may_have_moved, detail) = (self.has_moved_creditor(ledger, &legs), &detail);
+                let refusals = legs.iter().map(|&(item, id)| async move {
+                    match may_have_moved {
+                        true => item.close_refused_id(ledger, id, reject_leg(detail)).await,
+                        false => item.refuse(ledger, Some(id), reject_leg(detail)).await,
+                    }
+                });
                 join_all(Vec::from_iter(refusals)).await
             }
         };
         legs.into_iter().zip(statuses).map(|(leg, status)| unwrap_status(leg, status)).collect()
+    }
+
+    /// Returns whether the document and a transaction have different creditors, which an earlier directory may
+    /// have made equal. A copy that was sent under that one can still settle.
+    fn has_moved_creditor(&self, ledger: &impl Ledger, legs: &[Leg<'_>]) -> bool {
+        let Self::Document(document) = self else { return false };
+        let has_other_creditor = |(item, id): &Leg<'_>| {
+            let stated = document.find_creditor(ledger.get_member(), *id);
+            stated.zip(item.payment).is_some_and(|(stated, payment)| stated != payment.creditor)
+        };
+        !ledger.get_configuration().directory.is_empty() && legs.iter().any(has_other_creditor)
     }
 
     fn build_own_legs(&self, ledger: &impl Ledger, legs: &[Leg<'_>]) -> Result<OwnLegs, String> {
@@ -64,6 +82,21 @@ impl MessageLink {
             }
         };
         document?.into_own_legs(member)
+    }
+}
+
+impl PreparedMessage {
+    /// Returns whether each transaction is already a certified leg of a link. The message then gets its
+    /// statuses without its link document, which the directory may have refused since.
+    pub async fn has_certified_legs(&self, ledger: &impl Ledger) -> Result<bool, Unavailable> {
+        let Some(type_name) = self.get_credit_transfer_type() else { return Ok(false) };
+        let element = ledger.fetch_element(ledger.get_member(), type_name).await?;
+        let ids = self.transactions.iter().map(|item| item.derive_id(element));
+        let ids = ids.collect::<Option<Vec<_>>>().filter(|ids| ids.len() <= MAX_LINK_LEGS);
+        let Some(ids) = ids else { return Ok(false) };
+        let lookups = ids.into_iter().map(|id| ledger.find_entry(ledger.get_member(), id, 0));
+        let entries = try_join_all(Vec::from_iter(lookups)).await?;
+        Ok(entries.iter().all(|entry| entry.as_ref().and_then(get_link).is_some()))
     }
 }
 

@@ -89,13 +89,12 @@ impl PreparedMessage {
                 is_only_ambiguous: message.is_only_ambiguous,
                 ..Self::default()
             },
-            Request::Notice(notice) => Self {
-                id: Some(notice.id.clone()),
-                name: Some(notice.name.clone()),
-                rejection: notice.payments.as_ref().err().cloned(),
-                notice: Some(PreparedNotice::new(routing, signer, notice, bytes)?.into()),
-                ..Self::default()
-            },
+            Request::Notice(notice) => {
+                let (id, name) = (Some(notice.id.clone()), Some(notice.name.clone()));
+                let notice = PreparedNotice::new(routing, signer, notice, bytes);
+                let rejection = notice.get_rejection().cloned();
+                Self { id, name, rejection, notice: Some(notice.into()), ..Self::default() }
+            }
             Request::Status(request) => {
                 let queries = request.queries.into_iter();
                 let queries = queries.map(|query| PreparedQuery::new(routing, signer, query));

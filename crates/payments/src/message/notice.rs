@@ -1,7 +1,7 @@
 //! Delivers a message that moves no money as the payload of a notice. A camt.056 first cancels those of
 //! its payments that are queued.
 
-use std::{collections::BTreeSet, slice};
+use std::slice;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
@@ -25,40 +25,40 @@ use crate::{
 pub(super) struct PreparedNotice {
     notice: Notice,
     pub transfer: Transfer,
-    /// The same notice to each other member that has recently settled for its receiving bank.
+    /// The same notice to each other member, if the directory decides its receiver. Validators serve no earlier one.
     former_transfers: Vec<Transfer>,
+    /// The Unix time by whose directory it is routed.
+    time_ms: u64,
 }
 
 impl PreparedNotice {
     /// Checks `notice`, which was parsed from `bytes`, as a message from `signer`.
-    pub fn new(
-        routing: Routing,
-        signer: AccountId,
-        mut notice: Notice,
-        bytes: &Bytes,
-    ) -> Result<Self, Rejection> {
-        let past_routings = iter_past_routings(routing.configuration, routing.time_ms);
-        let mut receivers = BTreeSet::from_iter(
-            past_routings.filter_map(|routing| notice.resolve_receiver(routing, signer).ok()),
-        );
-        let receiver = match notice.resolve_receiver(routing, signer) {
-            Ok(receiver) => receiver,
-            // It is never sent, but may have been delivered.
-            Err(rejection) => {
-                let rejection = notice.payments.clone().err().unwrap_or(rejection);
-                notice.payments = Err(rejection.clone());
-                *receivers.first().ok_or(rejection)?
-            }
-        };
-        receivers.remove(&receiver);
+    pub fn new(routing: Routing, signer: AccountId, mut notice: Notice, bytes: &Bytes) -> Self {
+        let Routing { configuration, time_ms, .. } = routing;
+        let resolution = notice.resolve_receiver(routing, signer);
+        let mut routings = iter_past_routings(configuration, time_ms).chain([configuration.into()]);
+        let is_direct = resolution.is_ok()
+            && routings.all(|routing| notice.resolve_receiver(routing, signer) == resolution);
+        let receiver = resolution.clone().unwrap_or_else(|rejection| {
+            // It is never sent, but may have been delivered. No notice to the signer has an entry.
+            notice.payments = Err(notice.payments.clone().err().unwrap_or(rejection));
+            signer
+        });
+        let member_count = if is_direct { 0 } else { configuration.members.len() };
+        let receivers = (0..).map(AccountId).take(member_count).filter(|x| *x != receiver);
         let build_transfer = |receiver| {
             // The derivation is a stored format.
             let id = derive_custom_id("pelham/notice", &(&notice.type_name, receiver, &notice.id));
             Transfer::new_notice(id, receiver, bytes.clone())
                 .with_content_digest(notice.content_digest)
         };
-        let former_transfers = receivers.into_iter().map(build_transfer).collect();
-        Ok(Self { transfer: build_transfer(receiver), former_transfers, notice })
+        let former_transfers = receivers.map(build_transfer).collect();
+        Self { transfer: build_transfer(receiver), former_transfers, time_ms, notice }
+    }
+
+    /// Returns why the notice may not be sent.
+    pub fn get_rejection(&self) -> Option<&Rejection> {
+        self.notice.payments.as_ref().err()
     }
 
     /// Returns the status of each cancelled payment, and then that of the notice. It is committed at most
@@ -100,10 +100,10 @@ impl PreparedNotice {
         ledger: &impl Ledger,
     ) -> Result<(Result<Vec<CertifiedEntry>, Rejection>, Option<TransferResult>), Unavailable> {
         let selection = self.select_payments(ledger).await?;
-        for transfer in &self.former_transfers {
-            if let Some(result) = find_earlier_result(ledger, slice::from_ref(transfer)).await {
-                return Ok((selection, Some(result)));
-            }
+        let searches = self.former_transfers.iter().map(|x| self.find_former_result(ledger, x));
+        let former_results = try_join_all(Vec::from_iter(searches)).await?;
+        if let Some(result) = former_results.into_iter().flatten().next() {
+            return Ok((selection, Some(result)));
         }
         let is_queued = |entry: &CertifiedEntry| entry.get_outcome() == Outcome::Queued;
         if !selection.as_ref().is_ok_and(|payments| !payments.iter().any(is_queued))
@@ -113,6 +113,27 @@ impl PreparedNotice {
             return Ok((selection, Some(self.inspect_conflict(ledger, result).await)));
         }
         Ok((selection, None))
+    }
+
+    /// Returns the result of `transfer`, which is one of `former_transfers`, if it has gone to the same bank. The
+    /// content digest omits the header, in which one message to several banks may differ.
+    async fn find_former_result(
+        &self,
+        ledger: &impl Ledger,
+        transfer: &Transfer,
+    ) -> Result<Option<TransferResult>, Unavailable> {
+        let Some(result) = find_earlier_result(ledger, slice::from_ref(transfer)).await else {
+            return Ok(None);
+        };
+        let content = ledger.read_content(result.get_entry().ok_or(Unavailable)?).await?;
+        let configuration = ledger.get_configuration();
+        let routing = Routing::new(&configuration, self.time_ms);
+        let resolve_receiver =
+            |notice: &Notice| notice.resolve_receiver(routing, ledger.get_member());
+        let has_other_receiver = matches!(content.payload, PayloadResult::Available(payload)
+            if matches!(Request::parse(&payload), Ok(Request::Notice(earlier))
+                if resolve_receiver(&earlier) != resolve_receiver(&self.notice)));
+        Ok((!has_other_receiver).then_some(result))
     }
 
     /// Returns the statuses of those `payments` that are cancelled, or may be. It only reads unless `may_cancel`.

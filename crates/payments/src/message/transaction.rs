@@ -217,7 +217,7 @@ impl PreparedTransaction {
     }
 
     /// Answers with `rejection` once `id` is closed, or else from the entry that a copy has got first.
-    async fn close_refused_id(
+    pub async fn close_refused_id(
         &self,
         ledger: &impl Ledger,
         id: TransferId,

@@ -57,6 +57,17 @@ fn a_late_copy_of_an_abandoned_control_has_no_effect_also_across_a_period() {
 }
 
 #[test]
+fn a_control_that_a_halt_delays_follows_each_earlier_one() {
+    let fixture = Fixture::with_options(Options::default());
+    advance_time(&fixture, Duration::from_secs(10));
+    set_sign_off(&fixture, true, Duration::ZERO);
+    let halt_duration = Duration::from_secs(3);
+    fixture.run_session(DEBTOR, async |_| sleep(halt_duration).await);
+    let result = set_sign_off(&fixture, false, halt_duration);
+    assert!(!is_signed_off(&fixture), "{result:?}");
+}
+
+#[test]
 fn a_delayed_control_applies_only_if_no_other_has_followed_its_arrival() {
     let (fixture, second) = (Fixture::with_options(Options::default()), Duration::from_secs(1));
     advance_time(&fixture, 10 * second);

@@ -14,6 +14,7 @@ mod ids;
 mod links;
 mod memory;
 mod model;
+mod moved_creditors;
 mod old_messages;
 mod open_payments;
 mod payloads;

@@ -110,7 +110,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             has_only_messages,
             "only a message's transactions can be linked; use `pelham link`"
         );
-        link_messages(&session, &options, &mut inputs, arguments.link.as_deref())?;
+        link_messages(&session, &options, &mut inputs, arguments.link.as_deref()).await?;
     }
     if arguments.check {
         let settler = session.build_settler(session.options.read_timeout);
@@ -135,25 +135,53 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     settle_and_report(&settler, terms, &inputs, session.output).await
 }
 
-fn link_messages(
+async fn link_messages(
     session: &Session,
-    options: &CheckOptions,
+    options: &CheckOptions<'_>,
     inputs: &mut [Input],
     link_file: Option<&Path>,
 ) -> anyhow::Result<()> {
-    let read_link = |path: &Path| {
-        let document = files::read_file(path, files::MAX_PROOF_BYTES)?;
-        parse_message_link(options.routing, session.member, &document)
-            .map_err(|error| session.qualify_refusal(anyhow!(error.message)))
-            .with_context(|| format!("nothing was sent because of {}", path.display()))
+    let link = match link_file {
+        None => MessageLink::Transactions,
+        Some(path) => {
+            let document = files::read_file(path, files::MAX_PROOF_BYTES)?;
+            match parse_message_link(options.routing, session.member, &document) {
+                Ok(link) => link,
+                Err(error)
+                    if error.unresolved_ids.is_some()
+                        && have_certified_legs(session, inputs).await? =>
+                {
+                    return Ok(());
+                }
+                Err(error) => {
+                    let context = format!("nothing was sent because of {}", path.display());
+                    return Err(session.qualify_refusal(anyhow!(error.message)).context(context));
+                }
+            }
+        }
     };
-    let link = link_file.map_or(Ok(MessageLink::Transactions), read_link)?;
     for input in inputs {
         if let Content::Message(message) = &mut input.content {
             message.link_transactions(link.clone());
         }
     }
     Ok(())
+}
+
+/// Returns whether each transaction of `inputs` is already a certified leg of a link.
+async fn have_certified_legs(session: &Session, inputs: &[Input]) -> anyhow::Result<bool> {
+    let submission = session.build_settler(session.options.read_timeout).begin_submission();
+    for input in inputs {
+        let Content::Message(message) = &input.content else { return Ok(false) };
+        let cause = "the directory refuses the link, and its earlier outcomes cannot be read";
+        let result = message.has_certified_legs(&submission).await;
+        if !result
+            .map_err(|_| Exit::Unknown.wrap_error(anyhow!("{cause}; run the command again")))?
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Gets the final outcome of each transaction of the message at `path`, without paying.

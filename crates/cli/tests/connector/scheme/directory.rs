@@ -6,6 +6,7 @@ use crate::{
 };
 
 const DIRECTORY: &str = include_str!("../../../../../examples/messages/directory.csv");
+const OTHER_UETR: &str = "0b6f6f5e-3c1d-4a7e-9d52-6f1e0c9a7b11";
 const PAIN013: &str = include_str!("../../../../../examples/messages/pain013.xml");
 
 #[test]
@@ -129,7 +130,27 @@ fn a_retry_keeps_its_outcome_after_its_banks_have_left_the_directory() {
     let rows = "id,debtor,creditor,amount,currency,payload\nR-1,SAVEZZ00,1,7.00,EUR,rent\nR-2,,CREDZZ00,8.00,EUR,\n";
     write_files(&cluster, &[("rows.csv", rows), ("new.csv", &rows.replace("R-2", "R-3"))]);
     cluster.run_as(0, "submit rows.csv").expect_exit(0);
+    let build_leg = |id, fields| add_fields(build_transfer(id, 4, "125.50"), fields);
+    let own_leg = build_leg(crate::UETR, json!({ "debtor": 2, "creditor": 1 }));
+    let other_leg = build_leg("T-1", json!({ "debtor": 4, "creditor": "CREDZZ00" }));
+    let trade = json!({ "legs": [own_leg, other_leg] });
+    let message = crate::PACS008.replace("BKAAZZ00", "BKACZZ00");
+    let other_message = message.replace("125.50", "1").replace(crate::UETR, OTHER_UETR);
+    write_files(&cluster, &[("trade.json", &trade.to_string()), ("leg.xml", &message)]);
+    cluster.run_as(4, "link trade.json --no-wait").expect_exit(4);
+    cluster.run_as(2, "submit leg.xml --link trade.json").expect_exit(0);
+    write_files(&cluster, &[("moved.csv", "identifier,name,member\nCREDZZ00,Harbor,0\n")]);
+    cluster.run_as(OPERATOR, "directory change --remove CREDZZ00 --add moved.csv").expect_exit(0);
+    let own_creditor = add_fields(build_transfer("R-2", 0, "8"), json!({ "creditor": "CREDZZ00" }));
+    TestConnector::start(&cluster, 0, "").post_body("/v1/transfers", own_creditor).expect_json(200);
     cluster.run_as(OPERATOR, "directory change --remove CREDZZ00 --remove SAVEZZ00").expect_exit(0);
+    cluster.run_as(2, "submit leg.xml --link trade.json").expect_exit(0);
+    let trader = TestConnector::start(&cluster, 2, "");
+    let post_leg = |xml: &str| {
+        trader.post_body("/v1/messages", add_fields(trade.clone(), json!({ "xml": xml })))
+    };
+    assert_eq!(post_leg(&message).expect_json(200)["group_status"], "ACSC");
+    post_leg(&other_message).expect_json(400);
     cluster.run_as(0, "submit rows.csv").expect_exit(0);
     let error = cluster.run_as(0, "submit new.csv").expect_exit(2).stderr;
     assert!(error.contains("line 3") && !error.contains("line 2"), "{error}");

@@ -289,7 +289,7 @@ impl Chain {
         TransferId::from_u128(self.rng.random())
     }
 
-    fn get_time_ms(&self) -> u64 {
+    pub(super) fn get_time_ms(&self) -> u64 {
         START_TIME_MS + self.started_at.elapsed().as_millis() as u64
     }
 

@@ -272,6 +272,10 @@ impl Ledger for Session {
         Ok(header)
     }
 
+    async fn fetch_network_time_ms(&self) -> Result<u64, Unavailable> {
+        Ok(self.network.lock_chain().get_time_ms())
+    }
+
     async fn wait_until_time(&self, time_ms: u64) -> Result<(), Unavailable> {
         (self.network.lock_chain().get_header().time_ms >= time_ms).then_some(()).ok_or(Unavailable)
     }

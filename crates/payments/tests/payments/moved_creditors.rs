@@ -1,0 +1,136 @@
+//! A link or a notice keeps its result after the directory has given its creditor bank another member.
+
+use pelham_client::{Transfer, TransferResult};
+use pelham_iso20022::Routing;
+use pelham_payments::{
+    LinkDocument,
+    message::{MessageLink, PreparedMessage},
+};
+use pelham_types::{
+    AccountId, DirectoryEntry, IdElement::Uetr, MemberIdentity, OPERATOR, Operation, Outcome,
+    derive_transfer_id,
+};
+
+use crate::{
+    examples::{PACS008, UETR, replace_element},
+    fixture::{CREDITOR, DEBTOR, Fixture, summarize_report},
+    memory::START_TIME_MS,
+    requests::EUR,
+};
+
+const PAIN013: &str = include_str!("../../../../examples/messages/pain013.xml");
+const OTHER_DEBTOR: AccountId = AccountId(3);
+
+/// Makes `member` settle for the bank CREDZZ00, or deletes its entry.
+fn move_bank(fixture: &Fixture, member: Option<AccountId>) {
+    let build_entry = |member| DirectoryEntry {
+        identifier: "CREDZZ00".into(),
+        name: String::new(),
+        member,
+        first_date: 0,
+        last_date: None,
+        payment_limits: Vec::new(),
+    };
+    let (added, removed) = (Vec::from_iter(member.map(build_entry)), vec!["CREDZZ00".into()]);
+    let operation = Operation::ChangeDirectory { added, removed };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+}
+
+fn submit_legs(
+    fixture: &Fixture,
+    member: AccountId,
+    legs: &[(AccountId, Transfer)],
+) -> Vec<TransferResult> {
+    let own_legs = LinkDocument::new(legs.to_vec(), None).unwrap().into_own_legs(member).unwrap();
+    fixture.run_session(member, async |session| own_legs.settle_legs(session).await)
+}
+
+#[test]
+fn a_linked_copy_in_flight_never_settles_after_its_creditor_differs_from_the_document() {
+    let fixture = Fixture::new(Uetr);
+    move_bank(&fixture, Some(CREDITOR));
+    let own_leg = Transfer::new(CREDITOR, EUR, 12_550).with_id(derive_transfer_id(UETR));
+    let legs = vec![(DEBTOR, own_leg), (OTHER_DEBTOR, Transfer::new(CREDITOR, EUR, 7))];
+    submit_legs(&fixture, OTHER_DEBTOR, &legs);
+    let prepare_message = || {
+        let configuration = fixture.access_chain(|chain| chain.get_configuration());
+        let bytes = PACS008.replace("BKABZZ00", "CREDZZ00").into();
+        let mut message =
+            PreparedMessage::new(Routing::new(&configuration, START_TIME_MS), DEBTOR, &bytes);
+        let document = LinkDocument::new(legs.clone(), None).unwrap();
+        message.link_transactions(MessageLink::Document(document));
+        message
+    };
+    let original = prepare_message();
+    move_bank(&fixture, Some(AccountId(2)));
+    let summaries = [prepare_message(), original].map(|message| {
+        fixture
+            .run_session(DEBTOR, async |x| summarize_report(&message.settle_transactions(x).await))
+    });
+    assert_eq!(summaries, ["RJCT ED05", "RJCT AB03"]);
+    assert_eq!(fixture.get_net_paid_amount(), 0);
+}
+
+#[test]
+fn a_leg_stays_a_repeat_if_the_creditor_of_an_absent_leg_moves() {
+    let fixture = Fixture::new(Uetr);
+    let indirect = Transfer { has_indirect_creditor: true, ..Transfer::new(CREDITOR, EUR, 5) };
+    let mut legs = [(DEBTOR, Transfer::new(CREDITOR, EUR, 7)), (OTHER_DEBTOR, indirect)];
+    let is_conflict = |legs: &[_]| {
+        matches!(submit_legs(&fixture, DEBTOR, legs)[..], [TransferResult::Conflict(_)])
+    };
+    assert!(!is_conflict(&legs));
+    legs[1].1.creditor = AccountId(2);
+    assert!(!is_conflict(&legs));
+    submit_legs(&fixture, OTHER_DEBTOR, &legs);
+    assert!(!is_conflict(&legs));
+    legs[1].1.amount = 6;
+    assert!(is_conflict(&legs));
+}
+
+#[test]
+fn a_notice_keeps_its_status_after_an_undated_move_and_still_reaches_another_bank() {
+    let document = replace_element(PAIN013.split_once("?>").unwrap().1, "PmtInf", "");
+    let build_notice = |receiver: &str| {
+        let [from, to] = ["BKAAZZ00", receiver]
+            .map(|bic| format!("<FIId><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></FIId>"));
+        format!("<Envelope><AppHdr><Fr>{from}</Fr><To>{to}</To></AppHdr>{document}</Envelope>")
+    };
+    let fixture = Fixture::new(Uetr);
+    move_bank(&fixture, Some(CREDITOR));
+    fixture.assert_statuses(DEBTOR, [(build_notice("BKADZZ00"), "ACTC")]);
+    for member in [Some(CREDITOR), Some(AccountId(2)), Some(DEBTOR), None] {
+        move_bank(&fixture, member);
+        fixture.assert_statuses(DEBTOR, [(build_notice("CREDZZ00"), "ACTC")]);
+        assert_eq!(fixture.list_outcomes(DEBTOR), [Outcome::Delivered; 2], "{member:?}");
+    }
+    fixture.assert_statuses(DEBTOR, [(build_notice("NONEZZ00"), "CNOR")]);
+}
+
+#[test]
+#[should_panic(expected = "the link has not settled")]
+fn known_issue_a_link_fails_if_a_creditor_bank_moves_between_its_debtors_submissions() {
+    let fixture = Fixture::new(Uetr);
+    let indirect = Transfer { has_indirect_creditor: true, ..Transfer::new(CREDITOR, EUR, 5) };
+    let mut legs = [(DEBTOR, Transfer::new(CREDITOR, EUR, 7)), (OTHER_DEBTOR, indirect)];
+    submit_legs(&fixture, DEBTOR, &legs);
+    legs[1].1.creditor = AccountId(2);
+    submit_legs(&fixture, OTHER_DEBTOR, &legs);
+    assert_eq!(fixture.get_net_paid_amount(), 7, "the link has not settled");
+}
+
+#[test]
+#[should_panic(expected = "the notice was delivered again")]
+fn known_issue_a_notice_is_delivered_again_once_its_receiver_is_a_member() {
+    let fixture = Fixture::new(Uetr);
+    let request = PAIN013.replace("BKAAZZ00", "CREDZZ00").replace("BKABZZ00", "BKAAZZ00");
+    move_bank(&fixture, Some(CREDITOR));
+    fixture.assert_statuses(DEBTOR, [(request.clone(), "ACTC")]);
+    move_bank(&fixture, None);
+    let identity =
+        MemberIdentity { name: "Harbor".into(), bic: Some("CREDZZ00".into()), clearing_id: None };
+    let operation = Operation::RenameMember { member: AccountId(2), identity };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+    fixture.assert_statuses(DEBTOR, [(request, "ACTC")]);
+    assert_eq!(fixture.list_outcomes(DEBTOR).len(), 1, "the notice was delivered again");
+}
