@@ -34,9 +34,9 @@ Two tests slept until a command had presumably read its files. They now wait for
 
 ## Failures in repeated runs
 
-The runs had 5 to 8 tests at a time on 8 cores, which compilers shared, and ignored the weights.
+The runs had 5 to 8 tests at a time on 8 overloaded cores, and ignored the weights.
 
 | test | cause |
 | --- | --- |
 | `expired_objects_lower_the_margin_and_are_restored_from_the_peers` | [a bug](bug-complete-with-a-lost-segment.md) |
-| `the_rule_version_rises_under_load_without_a_gap` and `results_of_separate_nodes_merge_into_one_report`, once each | Starvation. They ran together, in a minute with four further clusters and a build on those cores. Links between running validators timed out, and a second had 3 rounds. Both assert a time limit, so the configuration runs each alone. |
+| `the_rule_version_rises_under_load_without_a_gap` and `results_of_separate_nodes_merge_into_one_report`, once each | Starvation. They ran together, on overloaded cores. Links between running validators timed out, and a second had 3 rounds. Both assert a time limit, so the configuration runs each alone. |

@@ -239,6 +239,14 @@ mod tests {
     }
 
     #[test]
+    fn lasting_step_back_is_followed_only_to_ledger_time() {
+        let mut clock = start_clock(0);
+        assert_eq!(read_error_ms(&mut clock, 1, -YEAR_MS, LEDGER), 0);
+        let error_ms = read_error_ms(&mut clock, TIMEOUT_MS + 1, -YEAR_MS, LEDGER);
+        assert_eq!(error_ms, -(TIMEOUT_MS as i64 + 1) - 2000);
+    }
+
+    #[test]
     fn slow_clock_follows_a_step_only_to_ledger_time() {
         for (offset_ms, expected_ms) in [(0, 0), (YEAR_MS, -2000), (-YEAR_MS, -2000)] {
             let mut clock = GuardedClock::default();

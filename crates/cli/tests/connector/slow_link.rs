@@ -93,10 +93,10 @@ fn the_retries_of_a_cancelled_long_poll_continue_its_page() {
     let connector = TestConnector::start(&cluster, 1, "");
     let path = format!("/v1/transfers?cursor={height}&references=false");
     // No attempt lasts long enough for the whole page.
-    wait_until("a retry has the page", || {
+    assert!((0..16).any(|_| {
         let output = connector.build_curl_command(&path).args(["--max-time", "3"]).output();
-        output.unwrap().status.success().then_some(())
-    });
+        output.unwrap().status.success()
+    }));
 }
 
 #[test]

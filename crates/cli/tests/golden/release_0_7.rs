@@ -12,8 +12,18 @@ use crate::{
     verify_released_files,
 };
 
-fn extract_scheme() -> GoldenCluster {
-    GoldenCluster::from_extractor(|directory| RELEASE_0_7.extract_scheme_into(directory))
+/// All copies of a network share their validators' clock records, and these tests have different clocks.
+/// So this removes the records, and returns a lock that keeps the other test waiting.
+fn extract_scheme() -> (fs::File, GoldenCluster) {
+    let lock = fs::File::open(RELEASE_0_7.get_path("scheme.tar.xz")).unwrap();
+    lock.lock().unwrap();
+    let golden =
+        GoldenCluster::from_extractor(|directory| RELEASE_0_7.extract_scheme_into(directory));
+    let network = golden.test.cluster.get_network();
+    for index in network.bounds.iter_members() {
+        fs::remove_file(pelham_runtime::get_clock_record_path(network.id, index)).ok();
+    }
+    (lock, golden)
 }
 
 fn read_text(test: &TestCluster, name: &str) -> String {
@@ -82,7 +92,7 @@ fn released_ceremony_verifies_and_its_copy_completes_without_the_skipped_member(
 
 #[test]
 fn scheme_ledger_replays_to_its_certified_headers_and_keeps_its_closed_day() {
-    let mut golden = extract_scheme();
+    let (_lock, mut golden) = extract_scheme();
     audit_directories(&golden.test);
     golden.interrupt_upgrades();
     golden.test.start_validators(0..6);
@@ -99,7 +109,7 @@ fn scheme_ledger_replays_to_its_certified_headers_and_keeps_its_closed_day() {
 #[test]
 #[ignore = "needs faketime"]
 fn open_payments_and_controls_survive_the_upgrade_and_the_activation() {
-    let mut golden = extract_scheme();
+    let (_lock, mut golden) = extract_scheme();
     let test = &mut golden.test;
     let stopped_at_s: u64 = read_text(test, "stopped-at").trim().parse().unwrap();
     let age_s = UNIX_EPOCH.elapsed().unwrap().as_secs() - stopped_at_s;

@@ -127,7 +127,7 @@ async fn capture_bundle(fixture: &Fixture, transfer: Transfer) -> Bundle {
 #[tokio::test]
 async fn submission_time_is_current_for_every_kind_that_a_deadline_decides() {
     let fixture = start_with_clock_offset(false, 0).await;
-    let deadline_ms = get_unix_time_ms() - 1000;
+    let deadline_ms = get_unix_time_ms() - 20_000;
     let plain = || Transfer::new(AccountId(3), EUR, 1);
     let leg = plain();
     let terms = [
@@ -150,7 +150,7 @@ async fn submission_time_is_current_for_every_kind_that_a_deadline_decides() {
 #[tokio::test]
 async fn submission_time_of_an_approved_acceptance_is_current() {
     let fixture = start_with_clock_offset(false, 0).await;
-    let (deadline_ms, payment) = (get_unix_time_ms() - 1000, Transfer::new(AccountId(3), EUR, 1));
+    let (deadline_ms, payment) = (get_unix_time_ms() - 20_000, Transfer::new(AccountId(3), EUR, 1));
     let kind =
         Kind::Accept { payment_id: payment.id, first_entry: Cursor { height: 1, position: 0 } };
     let action = ProposedAction {

@@ -322,9 +322,16 @@ fn a_kind_that_the_rules_lack_leaves_its_id_unused() {
 
 #[test]
 fn the_first_block_of_version_4_switches_the_rules_for_good() {
+    check_rule_switch(Fixture::new(), 5);
+    let genesis = pelham_types::Genesis { format_version: 2, ..NETWORK.genesis.clone() };
+    let ledger = Ledger::new(&pelham_types::Network::new(genesis).unwrap());
+    check_rule_switch(Fixture { ledger, ..Fixture::new() }, 4);
+}
+
+fn check_rule_switch(mut fixture: Fixture, first_version: u32) {
     use BlockVersion::{V1, V3, V4};
-    let mut fixture = Fixture::new();
-    for (id, (block_version, rule_version)) in (0..).zip([(V3, 3), (V4, 5), (V3, 5), (V1, 5)]) {
+    let steps = [(V3, 3), (V4, first_version), (V3, first_version), (V1, first_version)];
+    for (id, (block_version, rule_version)) in (0..).zip(steps) {
         fixture.block_version = block_version;
         let bundle = build_bundle(id, OPERATOR, AccountId(0), 1);
         let execution = fixture.execute_block(0, &[convert_to_legacy(bundle.clone()), bundle]);

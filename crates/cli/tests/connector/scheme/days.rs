@@ -12,6 +12,9 @@ fn a_closed_day_has_certified_totals_and_a_numbered_statement_in_pages() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
     let get_time_ms = || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    wait_until("the UTC date stays the same for a minute", || {
+        (get_time_ms() % (24 * HOUR_MS) < 24 * HOUR_MS - 60_000).then_some(())
+    });
     // It is about noon in this time zone, so both ends below have the same date.
     let offset_hours = 12 - (get_time_ms() / HOUR_MS % 24) as i64;
     let set_cutover = |delay_ms: u64| {

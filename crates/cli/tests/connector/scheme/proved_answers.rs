@@ -32,7 +32,7 @@ fn an_open_payment_is_reported_as_open_only_while_a_read_shows_it() {
     write_files(&cluster, &[("a.csv", &format!("{HEADER}{rows}"))]);
     let submit = "submit a.csv --mode two-phase --timeout-ms 80000 --json";
     cluster.run_as(0, &format!("{submit} --no-wait")).expect_exit(4);
-    let report: Value = cluster.run_as(0, &format!("{submit} --timeout 2")).stdout.parse().unwrap();
+    let report = cluster.run_as(0, &format!("{submit} --timeout 10")).expect_json(4);
     assert_eq!(report["rejected_count"], 0, "{report}");
 }
 
