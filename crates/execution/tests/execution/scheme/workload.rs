@@ -165,6 +165,7 @@ impl Workload {
                 bundle.expires_at_ms,
                 &bundle.instructions,
             );
+            let message = self.chain.get_ledger().get_configuration().bind_approval(message);
             let approve = |key: &SigningKey| Approval {
                 key: key.get_public_key(),
                 signature: key.sign(&message),
