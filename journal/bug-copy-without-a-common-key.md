@@ -15,7 +15,7 @@ The default settings get no further key.
 | the content's digest in the key, which is exact | a key is public, so members could confirm a guessed name or IBAN. A MAC would change with the client key |
 | always `MsgId` | a regenerated message has a new one |
 
-**Cost.** One more entry for such a payment. Two real payments with all those values equal are refused as copies.
+**Cost.** One more entry for such a payment. Two real payments with all those values equal are refused as copies, [unless they have one type and no reused `TxId`](bug-copy-key-refuses-another-payment.md).
 
 **Still open.** Payments of 0.7.0 have no copy key, and neither has one from before the other type's registration. Two connectors of one bank that disagree on `unique_transaction_id` derive different keys.
 Closing that needs a copy key on every payment, which adds an entry to the main job, or the setting in the certified registration.

@@ -16,6 +16,7 @@ Every answer to an indirect participant made that search. So that part is undone
 
 - A message that names only `OrgnlTxRef/DbtrAgt`, and no location, still searches all members. Without that, a forwarded payment is either withheld or unsafe.
   The creditor could instead write a marker for each forwarded reservation before it delivers the payload, and search only if a stated id has one. I did not try that: each stream would wait for a certificate at any debtor's will, and a reader would have to sign.
+  Test: `known_issue_an_answer_by_the_debtor_bank_reads_an_id_of_each_member`.
 - An undated move withholds the payload of a payment that has not settled, if its sender is the participant. Test: `known_issue_an_undated_move_withholds_an_unpaid_payload_without_an_instructing_member`.
 
 **Tests:** `answer_selection.rs` and `payloads.rs` in `crates/payments/tests/payments`.

@@ -104,7 +104,10 @@ impl Transfer {
     fn handle_used_key(&self, entry: CertifiedEntry) -> Step {
         let Instruction { id: related_id, kind, .. } = entry.get_entry().instruction;
         let is_slot = self.slot.is_some_and(|slot| slot.id == related_id);
-        if is_slot && kind != (Kind::Slot { payment_id: self.id }) {
+        let is_shared = self.is_last_key_shared && self.keys.last() == Some(&related_id);
+        if (is_slot && kind != (Kind::Slot { payment_id: self.id }))
+            || (is_shared && kind.get_keyed_payment_id() != Some(self.id))
+        {
             return Step::Finish(TransferResult::Conflict(entry));
         }
         Step::Resubmit(self.clone().into_close(CloseReason::Duplicate { related_id }).into())

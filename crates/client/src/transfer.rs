@@ -48,6 +48,9 @@ pub struct Transfer {
     /// Further ids that a payment uses up if it settles. If one is in use, the client closes `id` as
     /// a duplicate. Together with `slot`, at most [`pelham_types::MAX_GROUP_KEYS`].
     pub keys: Vec<TransferId>,
+    /// Whether another payment may have the last of `keys` without being this one's original. If one has, `id`
+    /// stays unused, and the result is a conflict with that key's entry.
+    pub is_last_key_shared: bool,
     /// The position of a return among those of its original.
     pub slot: Option<Slot>,
     /// What tells a retry from a conflict, besides the values. The default is the payload.
@@ -164,6 +167,7 @@ impl Transfer {
             kind: Kind::Transfer,
             timeout_ms: None,
             keys: Vec::new(),
+            is_last_key_shared: false,
             slot: None,
             content_digest: None,
             has_indirect_creditor: false,

@@ -3,13 +3,13 @@
 //! They are its other `UETR` and `TxId`. Where a member's settings let a copy share neither those nor the id, a
 //! *copy key* follows from the remaining references and the values. The derivations are stored formats.
 
-use pelham_types::{IdElements, MAX_GROUP_KEYS, TransferId};
+use pelham_types::{Entry, IdElements, Instruction, TransferId};
 
-use crate::{IdElement, Payment, Transaction, derive_custom_id};
+use crate::{IdElement, Payment, References, Transaction, derive_custom_id};
 
 impl Transaction {
-    /// Returns the keys of the credit transfer `id` of a member that has registered `elements`. Without its
-    /// `payment`, it has no copy key.
+    /// Returns the keys of the credit transfer `id` of a member that has registered `elements`, without
+    /// [`Self::derive_type_key`]. Without its `payment`, it has no copy key.
     pub fn list_keys(
         &self,
         id: TransferId,
@@ -18,29 +18,54 @@ impl Transaction {
         has_unique_transaction_id: bool,
     ) -> Vec<TransferId> {
         let mut keys = self.references.list_keys(id, has_unique_transaction_id);
-        let Some((payment, element)) = payment.zip(elements.get_element(self.get_type_name()))
-        else {
-            return keys;
-        };
         // A regenerated `UETR` would leave nothing in common.
-        if element == IdElement::Uetr && !has_unique_transaction_id {
+        if let Some(payment) = payment.filter(|_| !has_unique_transaction_id)
+            && elements.get_element(self.get_type_name()) == Some(IdElement::Uetr)
+        {
             let transaction_id = self.references.derive_id(IdElement::TransactionId);
             keys.extend(transaction_id.map(|id| self.derive_copy_key(payment, Some(id))));
         }
-        // A copy of the other type needs only that type's element.
-        let is_shared = |other| {
-            ![element, other].contains(&IdElement::EndToEndId)
-                && (has_unique_transaction_id || other == IdElement::Uetr)
-                && self.references.derive_id(other).is_some()
-        };
-        if elements.iter().filter_map(|(_, other)| other).any(|x| x != element && !is_shared(x))
-            && self.references.derive_id(IdElement::EndToEndId).is_some()
-            // With two keys, it has used up its `UETR` and its `TxId`.
-            && keys.len() < MAX_GROUP_KEYS
-        {
-            keys.push(self.derive_copy_key(payment, None));
-        }
         keys
+    }
+
+    /// Returns the copy key against a copy of the other message type, which needs only that type's element.
+    /// Payments of one type may share it, because their registered element tells them apart.
+    pub fn derive_type_key(
+        &self,
+        payment: &Payment,
+        elements: IdElements,
+        has_unique_transaction_id: bool,
+    ) -> Option<TransferId> {
+        let (element, other) = self.find_different_elements(elements)?;
+        let is_shared = ![element, other].contains(&IdElement::EndToEndId)
+            && (has_unique_transaction_id || other == IdElement::Uetr)
+            && self.references.derive_id(other).is_some();
+        (!is_shared && self.references.derive_id(IdElement::EndToEndId).is_some())
+            .then(|| self.derive_copy_key(payment, None))
+    }
+
+    /// Returns whether the id of `holder`, the payment that has this transaction's type key, follows from the
+    /// same element as this transaction's.
+    pub fn shares_element(&self, holder: &Entry, elements: IdElements) -> bool {
+        let Entry { debtor, instruction: Instruction { id, reference_hashes, .. }, .. } = *holder;
+        match self.find_different_elements(elements) {
+            None | Some((IdElement::EndToEndId, _)) => false,
+            Some((_, IdElement::EndToEndId)) => {
+                self.references.derive_id(IdElement::EndToEndId) != Some(id)
+            }
+            Some((element, _)) => {
+                let references = References { uetr: Some(id.to_string()), ..References::default() };
+                let is_uetr =
+                    references.compute_hashes(debtor, id, None).uetr == reference_hashes.uetr;
+                is_uetr == (element == IdElement::Uetr)
+            }
+        }
+    }
+
+    /// Returns the element of this message type and that of the other, if they differ.
+    fn find_different_elements(&self, elements: IdElements) -> Option<(IdElement, IdElement)> {
+        let element = elements.get_element(self.get_type_name())?;
+        elements.iter().find_map(|(_, other)| Some((element, other.filter(|x| *x != element)?)))
     }
 
     /// A standing order repeats its `EndToEndId` and values on another date. Without a date or an `EndToEndId`,

@@ -13,6 +13,7 @@ mod returns;
 mod selection;
 mod status_query;
 mod transaction;
+mod type_key;
 
 use std::collections::{HashMap, HashSet};
 

@@ -11,8 +11,8 @@ use pelham_iso20022::{
     parse_positive_amount,
 };
 use pelham_types::{
-    AccountId, CloseReason, Entry, Height, Instruction, Kind, Outcome, Role, TransferId,
-    input::Notation,
+    AccountId, CloseReason, Entry, Height, Instruction, Kind, MAX_GROUP_KEYS, Outcome, Role,
+    TransferId, input::Notation,
 };
 
 use super::directory_changes::DirectoryRole;
@@ -126,12 +126,19 @@ impl PreparedTransaction {
             {
                 Ok(build_status(self.transaction.references.clone(), id, &result))
             }
-            _ => Box::pin(self.report_result(ledger, id, result)).await,
+            _ => {
+                let build_transfer = || self.build_credit_transfer(ledger, id);
+                let result = Box::pin(self.handle_type_key(ledger, result, build_transfer)).await?;
+                Box::pin(self.report_result(ledger, id, result)).await
+            }
         }
     }
 
     fn build_credit_transfer(&self, ledger: &impl Ledger, id: TransferId) -> Transfer {
         let transfer = self.build_keyed_transfer(ledger, id);
+        let is_last_key_shared =
+            transfer.keys.last().is_some_and(|key| Some(*key) == self.derive_type_key(ledger));
+        let transfer = Transfer { is_last_key_shared, ..transfer };
         match self.is_resolution {
             true => transfer.into_close(CloseReason::Resolved),
             false => {
@@ -145,7 +152,10 @@ impl PreparedTransaction {
         let (elements, is_unique) =
             (ledger.get_known_elements(), ledger.has_unique_transaction_id());
         let keys = self.transaction.list_keys(id, self.payment.as_ref(), elements, is_unique);
-        self.build_transfer(ledger, id).with_keys(keys)
+        // With two keys, it has used up its `UETR` and its `TxId`.
+        let type_key = (self.payment.as_ref().filter(|_| keys.len() < MAX_GROUP_KEYS))
+            .and_then(|payment| self.transaction.derive_type_key(payment, elements, is_unique));
+        self.build_transfer(ledger, id).with_keys(keys.into_iter().chain(type_key))
     }
 
     /// Returns the transfer under `id`, without keys. If the transaction describes no payment, the
@@ -224,11 +234,15 @@ impl PreparedTransaction {
         mut rejection: Rejection,
     ) -> Result<TransactionStatus, Unavailable> {
         ledger.wait_until_time(self.routing_start_ms).await?;
-        let transfer = match self.transaction.is_return() {
-            true => self.build_transfer(ledger, id),
-            false => self.build_credit_transfer(ledger, id),
+        let build_close = || {
+            let transfer = match self.transaction.is_return() {
+                true => self.build_transfer(ledger, id),
+                false => self.build_credit_transfer(ledger, id),
+            };
+            transfer.into_close(CloseReason::Resolved)
         };
-        let result = ledger.submit_transfer(transfer.into_close(CloseReason::Resolved)).await;
+        let result = ledger.submit_transfer(build_close()).await;
+        let result = self.handle_type_key(ledger, result, build_close).await?;
         let is_closed = matches!(&result, TransferResult::Certified(entry)
             if entry.get_entry().get_role() == Role::Close);
         let mut status = self.report_result(ledger, id, result).await?;

@@ -1,6 +1,6 @@
 //! An answer that repeats a streamed message gets the status of that message's payment, or none.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, sync::atomic::Ordering};
 
 use pelham_client::{CertifiedEntry, Mode, Transfer};
 use pelham_iso20022::format_ledger_reference;
@@ -11,7 +11,7 @@ use crate::{
     fixture::{CREDITOR, DEBTOR, Fixture},
     open_payments::submit_transfer,
     payloads::{move_participant, wrap_payload},
-    requests::EUR,
+    requests::{EUR, send_message},
 };
 
 const PACS002: &str = include_str!("../../../../examples/messages/pacs002.xml");
@@ -143,4 +143,22 @@ fn an_answer_to_an_indirect_participant_searches_only_its_members() {
         chain.find_entry(OTHER_DEBTOR.to_completion_range(), id).unwrap().certified.clone()
     });
     assert_eq!(entry.get_outcome(), Outcome::Settled);
+}
+
+#[test]
+fn known_issue_an_answer_by_the_debtor_bank_reads_an_id_of_each_member() {
+    let count_lookups = |route: String| {
+        let fixture = Fixture::new(IdElement::Uetr);
+        for member in [OTHER_DEBTOR, AccountId(3)] {
+            fixture.access_chain(|x| x.register_elements(member, [Some(IdElement::Uetr); 2]));
+        }
+        reserve_payment(&fixture, DEBTOR, UETR.parse().unwrap(), PACS008.into());
+        fixture.run_session(CREDITOR, async |session| {
+            tokio::time::sleep(crate::memory::MAX_READ_LAG).await;
+            send_message(session, build_acceptance(&route), false).await;
+            session.lookup_count.load(Ordering::Relaxed)
+        })
+    };
+    let original = format!("<OrgnlTxRef>{}</OrgnlTxRef>", format_agent("DbtrAgt", "BKAAZZ00"));
+    assert_eq!(count_lookups(original), count_lookups(format_agent("InstdAgt", "BKAAZZ00")) + 2);
 }

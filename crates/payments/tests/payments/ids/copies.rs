@@ -65,6 +65,31 @@ fn a_copy_of_the_other_type_is_a_duplicate_under_any_two_elements() {
 }
 
 #[test]
+fn payments_of_one_type_are_no_copies_under_any_two_elements() {
+    for elements in [[Uetr, TransactionId], [TransactionId, Uetr], [Uetr, IdElement::EndToEndId]] {
+        let fixture = Fixture::with_elements(elements);
+        let first = build_minimal_credit(CreditType::Pacs008, elements[0]);
+        let build_payment = |number| Credit {
+            uetr: first.uetr.and(Some(Uuid(number))),
+            transaction_id: first.transaction_id.and(Some(Tx(number))),
+            ..first
+        };
+        let other_type = build_minimal_credit(CreditType::Pacs009, elements[1]);
+        fixture.assert_answers(
+            DEBTOR,
+            [
+                (build_submission(first), "ACSC"),
+                (build_submission(build_payment(2)), "ACSC"),
+                (build_submission(build_payment(2)), "ACSC"),
+                (Request::Resolve(vec![build_payment(3).into()]), "RJCT AB03"),
+                (build_submission(other_type), CONFLICT),
+            ],
+        );
+        assert_eq!(fixture.get_net_paid_amount(), 200, "{elements:?}");
+    }
+}
+
+#[test]
 fn a_reusable_transaction_id_still_stops_a_copy_with_a_regenerated_uetr() {
     let options = Options { has_unique_transaction_id: false, ..Options::default() };
     let fixture = Fixture::with_options(options);

@@ -35,13 +35,16 @@ pub struct Session {
     planted_bug: Option<PlantedBug>,
     /// The highest height that a read or a result has shown.
     known_height: AtomicU64,
+    /// The number of calls of [`Ledger::find_entry`].
+    pub lookup_count: AtomicU64,
 }
 
 impl Session {
     pub fn new(network: &MemoryNetwork, member: AccountId, request_index: usize) -> Self {
         let chain = network.lock_chain();
         let (planted_bug, known_height) = (chain.options.planted_bug, chain.cut_over_height.into());
-        Self { network: network.clone(), member, request_index, planted_bug, known_height }
+        let (network, lookup_count) = (network.clone(), AtomicU64::new(0));
+        Self { network, member, request_index, planted_bug, known_height, lookup_count }
     }
 
     /// Waits for one round trip, which may fail.
@@ -237,6 +240,7 @@ impl Ledger for Session {
         id: TransferId,
         min_height: Height,
     ) -> Result<Option<CertifiedEntry>, Unavailable> {
+        self.lookup_count.fetch_add(1, Ordering::Relaxed);
         self.read_entry(min_height, |chain| chain.find_entry(debtor, id)).await
     }
 
