@@ -21,5 +21,5 @@ The fix is in the client alone, so it works under rule version 4 too.
 
 **Tests.** `submission_time_is_current_for_every_kind_that_a_deadline_decides` and `slow_local_clock_and_slow_first_validator_do_not_hide_a_passed_deadline` in `crates/gateway/tests/service/clocks.rs`.
 
-**Approved acceptances.** A model tester of this fix found that it missed `Client::submit_action`, which has no bundler. With several operators, `pelham approve` settled one of eight requests for funding although it started 30 ms after the deadline.
+**Approved acceptances.** A model tester of this fix found that it missed `Client::submit_action`, which has no bundler. With several operators, `pelham approve` settled one of 16 requests for funding although it started 30 ms after the deadline.
 The connector was unaffected only because it reads the clocks for another check. Both paths now ask `can_settle_open_payment`. The test is `submission_time_of_an_approved_acceptance_is_current`.

@@ -7,7 +7,7 @@ use pelham_ceremony::KeyArguments;
 use pelham_config::{ClientConfig, load_secret, save_secret};
 use pelham_crypto::signature::PublicKey;
 use pelham_signer::{KeyLocation, Signer, TokenError};
-use pelham_types::{ClientKey, ClientKeys, OPERATOR, Operation};
+use pelham_types::{ClientKey, ClientKeys, OPERATOR, Operation, PublicKeyPair};
 use serde::Serialize;
 
 use crate::{
@@ -24,8 +24,11 @@ pub enum Action {
         operator: OperatorArguments,
         #[command(flatten)]
         key: KeyArguments,
+        /// Install this output of `pelham key generate` instead of a new key.
+        #[arg(long = "key", value_name = "KEY", conflicts_with = "signing_key")]
+        generated_key: Option<PublicKeyPair>,
     },
-    /// Add a new key to the key file, and print it for `pelham member replace-key`.
+    /// Add a new key to the key file, and print it for `key rotate --key` or `member replace-key`.
     Generate {
         #[command(flatten)]
         client: ClientArguments,
@@ -48,7 +51,9 @@ struct GeneratedKey {
 
 pub async fn run(action: Action) -> anyhow::Result<Exit> {
     match action {
-        Action::Rotate { operator, key } => rotate_key(&operator, &key).await,
+        Action::Rotate { operator, key, generated_key } => {
+            rotate_key(&operator, &key, generated_key).await
+        }
         Action::Generate { client, key } => {
             let key =
                 KeyFile::lock(&client)?.add_new_key(&key, None)?.get_public_pair().to_string();
@@ -57,14 +62,21 @@ pub async fn run(action: Action) -> anyhow::Result<Exit> {
     }
 }
 
-async fn rotate_key(arguments: &OperatorArguments, key: &KeyArguments) -> anyhow::Result<Exit> {
+async fn rotate_key(
+    arguments: &OperatorArguments,
+    key: &KeyArguments,
+    generated_key: Option<PublicKeyPair>,
+) -> anyhow::Result<Exit> {
     let file = KeyFile::lock(&arguments.client)?;
     let session = arguments.client.open_session().await?;
     arguments.check_options(&session)?;
     if let Some(entry) = arguments.find_earlier_entry(&session).await? {
         let (instruction, keys) = (&entry.get_entry().instruction, &session.keys);
         let pairs = keys.iter().flat_map(|new| keys.iter().map(move |old| (old, new)));
-        let is_requested = |new_key| key.signing_key.as_ref().is_none_or(|x| x.has_key(new_key));
+        let is_requested = |new_key: &ClientKey| {
+            key.signing_key.as_ref().is_none_or(|x| x.has_key(new_key))
+                && generated_key.is_none_or(|pair| pair == new_key.get_public_pair())
+        };
         for (old_key, new_key) in pairs.filter(|(_, new_key)| is_requested(new_key)) {
             // A retired key may have been deleted from its token.
             let rotation = build_rotation(&session, old_key.get_public_key(), new_key).await.ok();
@@ -76,7 +88,18 @@ async fn rotate_key(arguments: &OperatorArguments, key: &KeyArguments) -> anyhow
     }
     // The secret is durable before the ledger can depend on it.
     let old_key = session.client.get_public_key();
-    let new_key = file.add_new_key(key, Some(old_key))?;
+    let new_key = match generated_key {
+        Some(pair) => {
+            let new_key = session.keys.iter().find(|key| key.get_public_pair() == pair);
+            new_key.cloned().with_context(|| {
+                format!(
+                    "{} lacks the key {pair}; pass the whole output of `pelham key generate`",
+                    file.path.display()
+                )
+            })?
+        }
+        None => file.add_new_key(key, Some(old_key))?,
+    };
     let operation = build_rotation(&session, old_key, &new_key).await?;
     let exit = arguments.run_operation(&session, operation).await?;
     if exit == Exit::Success && arguments.proposal.file.is_none() {

@@ -122,6 +122,29 @@ fn rotations_of_its_own_key_fail_no_request_of_a_running_connector() {
 }
 
 #[test]
+fn rotation_to_a_generated_key_keeps_open_payments_and_the_connector_of_another_machine() {
+    let test = TestCluster::start();
+    test.copy_key(KEY_FILE, "copy");
+    let connector =
+        TestConnector::spawn(test.build_scratch_command("connector --config copy/client.toml"));
+    let queued = "--amount 2000000 --currency EUR --id open --mode queued";
+    test.run_as(0, &format!("transfer --to 1 {queued}")).expect_exit(4);
+    test.run_as(2, &format!("transfer --to 0 {queued}")).expect_exit(4);
+    let [key, foreign_key] =
+        [0, 1].map(|member| test.run_as(member, "key generate").expect_exit(0).stdout);
+    test.run_as(0, &format!("key rotate --key {foreign_key}")).expect_error(2, "lacks the key");
+    fs::copy(test.get_path(KEY_FILE), test.get_path("copy/client.key")).unwrap();
+    for _ in 0..2 {
+        test.run_as(0, &format!("key rotate --id rotation --key {key}")).expect_exit(0);
+    }
+    let body = json!({"id": "T-1", "creditor": 1, "amount": "1.00", "currency": "USD"});
+    connector.post_body("/v1/transfers", body).expect_json(200);
+    for member in [0, 2] {
+        test.run_as(member, "lookup open").expect_exit(4);
+    }
+}
+
+#[test]
 fn a_client_that_missed_its_rotation_finds_the_new_key() {
     let (test, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
     let _context = runtime.enter();
