@@ -19,3 +19,4 @@ The activation has only the key history. It treats each earlier retirement as a 
 Before the activation no client can help, because the thief's payment needs none. The runbook suspends the member instead.
 
 **Tests.** `terminations.rs` and the rows `ReplacedKey` and `RotatedKey` of `checks.rs` in `crates/ledger/tests`. The table's cells for version 4 show the old behavior.
+`known_issue_activation_ends_the_payments_of_a_rotated_key` shows what the activation costs an honest rotation.

@@ -60,6 +60,18 @@ fn activation_ends_the_payments_that_were_open_at_an_earlier_revocation() {
     assert_eq!(list_outcomes(&banks.execute_block(0)), [Applied, DebtorKeyRevoked]);
 }
 
+/// See `journal/bug-revoked-key-open-payments.md`.
+#[test]
+#[should_panic(expected = "the activation has ended a payment")]
+fn known_issue_activation_ends_the_payments_of_a_rotated_key() {
+    let mut banks = Banks::with_rule_version(4);
+    banks.add_payment(QUEUED, 0, 1, 10);
+    banks.rotate_key(0);
+    banks.activate_version_5();
+    assert_eq!(list_outcomes(&banks.execute_block(0)), [Queued, Applied, Applied]);
+    assert_eq!(list_outcomes(&banks.execute_block(0)), [], "the activation has ended a payment");
+}
+
 #[test]
 fn payment_that_the_scan_has_not_reached_cannot_settle() {
     let mut banks = Banks::new();
