@@ -186,7 +186,7 @@ class ExamplesTest(unittest.TestCase):
         for malformed_genesis in [path, config]:
             run_command(*verify, malformed_genesis, expected_exit_code=2)
         changed_genesis = self.directory / "changed-genesis.json"
-        for name, value in [("format_version", 3), ("members", []), ("committee_key", "00" * 96)]:
+        for name, value in [("format_version", 4), ("members", []), ("committee_key", "00" * 96)]:
             changed_genesis.write_text(json.dumps({**self.load_json("genesis.json"), name: value}))
             run_command(*verify, changed_genesis, expected_exit_code=2)
 
@@ -225,7 +225,7 @@ class FormatTest(unittest.TestCase):
 
     def test_the_receipts_of_earlier_releases_verify(self) -> None:
         archives = sorted(EXAMPLES_DIRECTORY.glob("../../testing/golden/files/*/network.tar.*"))
-        self.assertGreaterEqual(len(archives), 6)
+        self.assertGreaterEqual(len(archives), 7)
         for path in archives:
             directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
             with tarfile.open(path) as archive:
@@ -234,9 +234,12 @@ class FormatTest(unittest.TestCase):
             receipt = json.loads((directory / "receipts/first.json").read_bytes())
             for version in (1, 2):
                 verify_receipt(genesis, {**receipt, "format_version": version})
+            # Only the instructions of 0.7.0 and later have a kind.
+            has_kind = receipt["entry"]["instruction"].get("kind") == "transfer"
+            other_kind = "legacy" if has_kind else "transfer"
             with self.assertRaisesRegex(ValueError, "outcomes_root"):
                 verify_receipt(
-                    genesis, replace_value(receipt, "entry.instruction.kind", "transfer")
+                    genesis, replace_value(receipt, "entry.instruction.kind", other_kind)
                 )
 
 
