@@ -6,6 +6,7 @@ use serde_json::json;
 
 use crate::{
     PACS008, UETR,
+    examples::{PACS028, replace_element},
     files::read_file,
     process::{Response, TestConnector},
     support::{TestCluster, wait_until},
@@ -95,6 +96,29 @@ fn a_read_token_rejects_no_payment() {
     let answer = json!({ "debtor": 0, "id": UETR, "answer": "reject", "reason": "AC04" });
     let body = creditor.post_body("/v1/answers", json!({ "answers": [answer] })).expect_text(200);
     assert!(body.contains("AC04"), "{body}");
+}
+
+#[test]
+fn a_submit_token_finds_no_payment_by_its_location() {
+    let cluster = TestCluster::start();
+    let mut connector = TestConnector::start(&cluster, 0, "--scoped-token-file submit=submit");
+    let report = connector.post_body("/v1/iso20022", PACS008).expect_text(200);
+    let (_, text) = report.split_once("<ClrSysRef>").unwrap();
+    let location = format!("<ClrSysRef>{}</ClrSysRef>", text.split_once('<').unwrap().0);
+    let remove_references = |message| {
+        replace_element(&replace_element(message, "OrgnlEndToEndId", ""), "OrgnlUETR", &location)
+    };
+    let query = remove_references(PACS028);
+    assert!(connector.post_body("/v1/iso20022", &query).expect_text(200).contains("ACSC"));
+
+    connector.authorization = format!("Bearer {}", read_file(&cluster, "submit").trim());
+    let answer = include_str!("../../../../examples/messages/pacs002.xml");
+    for message in [query, remove_references(answer).replace("BKAAZZ00", "BKABZZ00")] {
+        connector.post_body("/v1/iso20022", &message).expect_json(403);
+        connector.post_body("/v1/messages", json!({ "xml": message })).expect_json(403);
+    }
+    let query = PACS028.replace("</TxInf>", &format!("{location}</TxInf>"));
+    assert!(connector.post_body("/v1/iso20022", query).expect_text(200).contains("ACSC"));
 }
 
 #[test]

@@ -32,6 +32,7 @@ use super::{
     link_request::{LegRequest, build_message_link},
     openapi::Binary,
     request_log::RequestRecord,
+    scope::Scope,
     uncancelable::run_uncancelable,
 };
 
@@ -288,6 +289,11 @@ async fn settle_message(
         };
         let submission = submission.with_refusal(message.is_single_payment());
         submission.confirm_message((configuration, &mut message), &body, prepare).await;
+        if message.selects_only_by_location() && !record.has_scope(Scope::Read) {
+            let detail = "naming a payment only by its ClrSysRef needs the scope read; state its \
+                          OrgnlUETR, OrgnlTxId or OrgnlEndToEndId too";
+            return Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", detail));
+        }
         let mut report = submission.settle_message(&message).await;
         service.admission.check_refusal(&submission)?;
         if let Ok([TransactionStatus { proposal: Some(proposal), .. }]) =

@@ -23,7 +23,7 @@ use crate::{
 
 /// An answer, and the possible debtors of its payment.
 pub(super) struct PreparedAnswer {
-    answer: Answer,
+    pub answer: Answer,
     debtors: Debtors,
 }
 

@@ -10,7 +10,10 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, Outcome, Role};
 
-use super::selection::{Search, Selection, list_forwarded_payments, reject_ambiguous_debtor};
+use super::{
+    PreparedMessage,
+    selection::{Search, Selection, list_forwarded_payments, reject_ambiguous_debtor},
+};
 use crate::{
     Ledger, Unavailable,
     booking::{build_booking, extract_references},
@@ -29,6 +32,16 @@ pub(super) struct PreparedQuery {
     former_queries: Vec<Self>,
     /// Whether only `OrgnlTxRef` names the other bank. Any other member's payment may then name it too.
     may_be_forwarded: bool,
+}
+
+impl PreparedMessage {
+    /// Returns whether a status request or an answer names a payment by nothing but its location. Anybody can
+    /// guess one, so the report would disclose a payment that the caller does not know.
+    pub fn selects_only_by_location(&self) -> bool {
+        let subjects = self.queries.iter().map(|item| &item.query.subject);
+        let mut subjects = subjects.chain(self.answers.iter().map(|item| &item.answer.subject));
+        subjects.any(|x| x.location.is_some() && x.references.iter_ids().next().is_none())
+    }
 }
 
 impl PreparedQuery {
