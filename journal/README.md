@@ -21,6 +21,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 - [Monitoring and local clusters](#monitoring-and-local-clusters)
 - [Tests and the benchmark](#tests-and-the-benchmark)
 - [Measurements](#measurements)
+- [Bugs](#bugs)
 
 ## Agreement and rounds
 
@@ -695,6 +696,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [The checks run in phases](phased-checks.md)
 - [The benchmark's harness](benchmark-harness.md)
 - [A harness that is hard and honest](hard-harness.md)
 - [A cost model for the simulator](cost-model.md) *In part superseded by [rotating-pauses](rotating-pauses.md).*
@@ -762,3 +764,107 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 - [120 validators saturate one machine (open)](saturated-single-machine.md)
 - [Starved machines in the three-minute runs](starved-machines.md)
 - [Figures of components that have since been rewritten](component-figures.md)
+
+## Bugs
+
+Each file has one cause: who found it, how it showed, the fix and the test. The README lists [those that are open](../README.md#known-issues).
+
+- [A restarted observer refused account reads until the next block](bug-account-read-after-a-restart.md)
+- [A repeat's added `TxId` stayed unused](bug-added-reference-unused.md)
+- [An answer got the status of another payment](bug-answer-selects-another-payment.md)
+- [An approval outlived a time reset](bug-approval-outlives-time-reset.md)
+- [An open payment needs its archived first entry](bug-archived-first-entry.md)
+- [The check of attachments missed four amounts, and refused honest text](bug-attachment-boundaries.md)
+- [AM05 for a reference of 0.3.0 to 0.6.0 named no payment](bug-bare-duplicate-of-an-old-record.md)
+- [A booked camt.050 got RJCT when it was sent again](bug-booked-camt050-rejected.md)
+- [Validators that started with wrong clocks moved or stopped ledger time](bug-boot-with-wrong-clocks.md)
+- [A lost archive object was never restored while its blocks were cached](bug-cached-archive-object.md)
+- [Expired and revoked client certificates kept paying](bug-certificates-outlive-their-end.md)
+- [A payment that was submitted in time was certified long after its deadline](bug-certified-after-deadline.md)
+- [`submit --check` counted reserved funds](bug-check-counts-reserved-funds.md)
+- [A validator counted as complete while it reported a lost segment](bug-complete-with-a-lost-segment.md)
+- [A time reset made the connector refuse valid approvals](bug-connector-approvals-after-time-reset.md)
+- [A control was superseded by an earlier one, and a paused connector undid a later one](bug-control-after-a-halt-is-superseded.md)
+- [A control's item stopped generated clients](bug-control-violates-schema.md)
+- [A pacs.002 or camt.056 with `CpyDplct` COPY took effect](bug-copy-for-information-acts.md)
+- [The key against a copy of the other type refused other payments](bug-copy-key-refuses-another-payment.md)
+- [Two settings let a copy pay again](bug-copy-without-a-common-key.md)
+- [With `--intact-ids`, `42` paid again after `0042`](bug-csv-rewritten-number.md)
+- [A comma in an earlier column paid that column's digits](bug-csv-shifted-amount.md)
+- [A total over two currencies, or a subtotal, was paid](bug-csv-totals.md)
+- [A request for defunding used up the outflow limit](bug-defunding-request-uses-limit.md)
+- [A directory entry was ignored, or taken for another](bug-directory-pays-another-member.md)
+- [A disconnection dropped half of a list of answers](bug-disconnection-drops-answers.md)
+- [An emptied token file revoked nothing](bug-emptied-token-file.md)
+- [A payment that had ended was reported as open](bug-ended-payment-reported-open.md)
+- [A test with a wrong clock read the previous command's report](bug-faketime-wrapper-in-tests.md)
+- [One fast clock lengthened every timeout](bug-fast-clock-lengthens-timeout.md)
+- [The first business day had two openings, and a document two contents](bug-first-business-day.md)
+- [A forwarded reservation got another bank's status](bug-forwarded-payment-gets-another-status.md)
+- [`GrpSts` contradicted the transactions](bug-group-status.md)
+- [Answers guessed at a payload whose key is lost](bug-guesses-after-a-key-loss.md)
+- [Honest payloads were withheld, and their reservations rejected](bug-honest-payloads-withheld.md)
+- [`mode=immediate` kept the time limit of an instant payment](bug-immediate-mode-keeps-instant-deadline.md)
+- [A signing key left its token, or never entered it](bug-key-leaves-its-token.md)
+- [A large pacs.004 never gets its final answer](bug-large-return-message.md)
+- [A late leg held its funds, and an overflow held a whole currency](bug-late-leg-holds-funds.md)
+- [A link that started late carried a copy of a page from every validator](bug-late-link-carries-every-copy.md)
+- [The second of two answers in one request could win](bug-later-answer-wins.md)
+- [The library accepted `NOTPROVIDED` and `INV-1 ` as references](bug-library-accepts-placeholder-references.md)
+- [A linked message got ED05 and settled, and retries of links lost their results](bug-link-after-a-directory-change.md)
+- [One link document had several meanings](bug-link-document-meanings.md)
+- [The client made valid links fail for good](bug-link-split-by-the-client.md)
+- [A retry of a link rejected a leg that settled](bug-linked-retry-rejected.md)
+- [A wrong clock paid a participant's former member](bug-local-clock-routes-payments.md)
+- [Two checks had been loosened after failing runs](bug-loosened-checks.md)
+- [A resent notice was delivered again, or rejected, after an undated move](bug-notice-after-an-undated-move.md)
+- [A stream from the observer delivered nothing on a slow link](bug-observer-page-on-a-slow-link.md)
+- [An observer was ready while it lacked archived objects](bug-observer-ready-with-lost-objects.md)
+- [A stream from the observer stopped while no validator answered](bug-observer-stream-needs-validators.md)
+- [Offsetting waited 3 s on a quiet network](bug-offsetting-waits-for-idle-rounds.md)
+- [Returns of releases before 0.7.0 could pay again](bug-old-return-pays-again.md)
+- [The open business date was refused](bug-open-business-date-refused.md)
+- [`cancel` and `accept` exited with 1 for an open payment](bug-open-payment-exit-code.md)
+- [Another camt.050 got ACSC, and was not booked](bug-other-liquidity-transfer-booked.md)
+- [An honest connector skipped an indirect participant's limit](bug-participant-limit-skipped.md)
+- [A delivered payload stated another amount](bug-payload-hides-another-amount.md)
+- [A 404 of a proxy marks intact segments as lost](bug-proxy-404-marks-segments-lost.md)
+- [The queue skipped `acceptance` and suspensions](bug-queue-skips-checks.md)
+- [An acceptance waits behind a rate limit](bug-rate-limit-delays-acceptance.md)
+- [A freeze waits behind a rate limit](bug-rate-limit-delays-freeze.md)
+- [A `read` token rejected payments](bug-read-token-rejects-payments.md)
+- [The Python verifier accepted a receipt that is an array](bug-receipt-as-an-array.md)
+- [A large history record made a block's payloads unreadable](bug-record-budget.md)
+- [A message got RJCT from the directory, and then settled](bug-rejected-by-directory-then-settled.md)
+- [A camt.056 got HTTP 400 after it had cancelled a payment](bug-rejected-camt056-cancels.md)
+- [An `accept` that timed out told the creditor to close its own id](bug-remedy-resolves-creditors-id.md)
+- [`member remove` did not check open payments](bug-removal-check-ignores-open-payments.md)
+- [The callers of an authority's new key were refused](bug-renewed-authority-is-refused.md)
+- [A self-restart reverted to revoked S3 credentials](bug-restart-reverts-s3-credentials.md)
+- [A running connector ignored a restored key file](bug-restored-key-file.md)
+- [A retried control applied again, after a later one](bug-retried-control.md)
+- [A CSV file or a payment to a new member lost its outcome](bug-retry-after-directory-change.md)
+- [A retry after a move in the directory lost its outcome](bug-retry-after-directory-move.md)
+- [A return was refused after some changes of the directory](bug-return-after-a-bank-has-left.md)
+- [Open payments outlived a key's revocation](bug-revoked-key-open-payments.md)
+- [A round never ended, because no honest proposal was valid for another validator](bug-round-without-a-valid-proposal.md)
+- [The same batches stalled one round after another](bug-rounds-stall-in-a-row.md)
+- [Each route assembled its own result](bug-routes-assemble-results.md)
+- [The rotation on several machines ended all open payments](bug-routine-rotation-ends-open-payments.md)
+- [An upgrade rewrote the history of release 0.7.0](bug-rule-version-4-changed.md)
+- [A restart could keep a second proposal from being verified](bug-second-proposal-not-verified.md)
+- [Acceptances, queued payments and legs that were sent after their deadline settled](bug-settled-after-deadline.md)
+- [A snapshot with many open payments never loads over a slow link](bug-snapshot-restarts-on-slow-link.md)
+- [A stopped validator's reading moved ledger time](bug-stale-clock-reading.md)
+- [A registration changed the final status of a pacs.028](bug-status-before-registration.md)
+- [A stream gave an entry another date than its statement](bug-stream-has-wrong-business-date.md)
+- [A paid message got a bare RJCT after the upgrade](bug-stricter-rules-reject-paid-messages.md)
+- [A `submit` token listed the bank's payments](bug-submit-token-lists-payments.md)
+- [A suspended machine kept its key lease](bug-suspension-extends-key-lease.md)
+- [A time reset kept a window limit used up](bug-time-reset-keeps-window-usage.md)
+- [A read timeout discarded a page that had arrived](bug-timeout-discards-arrived-page.md)
+- [`submit` waited one timeout for each open row](bug-timeout-for-each-open-row.md)
+- [The test of a hanging token assumed a reset of the library](bug-token-test-assumes-a-reset.md)
+- [A Byzantine gateway exhausts the memory of a client](bug-understated-pushes.md)
+- [The upgrade from 0.7.0 discarded the ledger, and no version told the two programs apart](bug-upgrade-discarded-the-ledger.md)
+- [Input that waited until after a cut-over paid a bank's former member](bug-waiting-input-pays-former-member.md)
