@@ -6,6 +6,8 @@
 
 **Cause.** Former members were searched only for a return that today's routing accepts. And the former routings omitted the date before an entry starts, and let a new member's account precede its old entry.
 
-**Fix.** A return that today's routing refuses uses a former one. `Routing::list_former_routings` has both missing cases. The original payment must still exist, so a wider search cannot pay a member that has not paid.
+**Fix.** A return that today's routing refuses uses a former one. `Routing::list_former_routings` lets an old entry precede a new member's account.
+
+**A wrong guess.** It also got the date before an entry starts, on the argument that a wider search cannot pay a member that has not paid. But references are unique only for one debtor, so that [paid a branch's head office](bug-return-to-a-branch-selects-the-head-office.md), and is undone.
 
 **Test.** `a_return_reaches_the_paying_member_however_the_directory_has_changed` in `crates/payments/tests/payments/business_dates.rs`.

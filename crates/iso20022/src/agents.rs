@@ -92,9 +92,8 @@ impl<'a> Routing<'a> {
         self,
         periods: impl Iterator<Item = &'a DirectoryEntry>,
     ) -> Vec<Self> {
-        let dates = periods.flat_map(|entry| {
-            [entry.first_date.checked_sub(1), Some(entry.first_date), entry.last_date]
-        });
+        // Before its first date a branch leads to its head office, whose own payments may have the same references.
+        let dates = periods.flat_map(|entry| [Some(entry.first_date), entry.last_date]);
         let dates =
             BTreeSet::from_iter(dates.filter(|date| date.is_some() && *date <= self.business_date));
         let list_routings = |business_date| {

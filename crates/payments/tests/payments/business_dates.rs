@@ -81,10 +81,9 @@ fn a_return_reaches_the_paying_member_however_the_directory_has_changed() {
     };
     let ended = build_entry("SAVEZZ00", DEBTOR, 0, Some(DATE - 1));
     for (bank, added) in [
-        // The bank has left, moved to the returning member, or moved to a third one as a branch.
+        // The bank has left, or moved to the returning member.
         ("SAVEZZ00", vec![ended.clone()]),
         ("SAVEZZ00", vec![ended, build_entry("SAVEZZ00", CREDITOR, DATE, None)]),
-        ("BKAAZZ00LON", vec![build_entry("BKAAZZ00LON", SUCCESSOR, DATE, None)]),
         // The bank's identifier is now a member's own.
         ("BKACZZ00", vec![build_entry("BKACZZ00", DEBTOR, 0, None)]),
     ] {
@@ -96,6 +95,26 @@ fn a_return_reaches_the_paying_member_however_the_directory_has_changed() {
         fixture.assert_statuses(CREDITOR, [(text.clone(), "ACSC"), (text, "ACSC")]);
         assert_eq!(fixture.get_net_paid_amount(), 550, "{bank}");
     }
+}
+
+#[test]
+fn a_return_to_a_branch_of_another_member_selects_no_payment_of_its_head_office() {
+    let fixture = Fixture::new(Uetr);
+    fixture.settle_message(DEBTOR, PACS008);
+    let paid_amount = fixture.get_net_paid_amount();
+    let entry = DirectoryEntry {
+        identifier: "BKAAZZ00LON".into(),
+        name: String::new(),
+        member: SUCCESSOR,
+        first_date: DATE,
+        last_date: None,
+        payment_limits: Vec::new(),
+    };
+    let operation = Operation::ChangeDirectory { added: vec![entry], removed: Vec::new() };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+    let text = PACS004.replace("BKAAZZ00", "BKAAZZ00LON");
+    fixture.assert_statuses(CREDITOR, [(text, "RJCT AG09")]);
+    assert_eq!(fixture.get_net_paid_amount(), paid_amount);
 }
 
 #[test]
