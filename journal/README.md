@@ -754,6 +754,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 - [What the fixes of 0.5.0 cost](cost-of-the-0.5.0-fixes.md)
 - [What the fixes of 0.6.0 cost on the main path](cost-of-the-0.6.0-fixes.md)
 - [What the formats of 0.7.0 cost on one machine](cost-of-the-0.7.0-formats.md)
+- [What the fixes of 0.8.0 cost](cost-of-the-0.8.0-fixes.md)
 - [Release 0.3.0 on separate machines](figures-0.3.0.md)
 - [The eleven-minute run of 0.2.0](long-run-0.2.0.md)
 - [Late transfers that only 120 machines showed (open)](misses-on-120-machines.md) *In part superseded by [rotating-pauses](rotating-pauses.md).*
@@ -770,17 +771,20 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 Each file has one cause: who found it, how it showed, the fix and the test. The README lists [those that are open](../README.md#known-issues).
 
 - [A restarted observer refused account reads until the next block](bug-account-read-after-a-restart.md)
+- [A killed observer refuses account reads until it reaches a validator](bug-account-read-after-an-observer-crash.md)
 - [A repeat's added `TxId` stayed unused](bug-added-reference-unused.md)
 - [An answer got the status of another payment](bug-answer-selects-another-payment.md)
 - [An approval outlived a time reset](bug-approval-outlives-time-reset.md)
 - [An open payment needs its archived first entry](bug-archived-first-entry.md)
 - [The check of attachments missed four amounts, and refused honest text](bug-attachment-boundaries.md)
+- [An XML attachment with `<?xml` inside it can be refused](bug-attachment-with-an-inner-declaration-is-refused.md)
 - [AM05 for a reference of 0.3.0 to 0.6.0 named no payment](bug-bare-duplicate-of-an-old-record.md)
 - [A booked camt.050 got RJCT when it was sent again](bug-booked-camt050-rejected.md)
 - [Validators that started with wrong clocks moved or stopped ledger time](bug-boot-with-wrong-clocks.md)
 - [A lost archive object was never restored while its blocks were cached](bug-cached-archive-object.md)
 - [Expired and revoked client certificates kept paying](bug-certificates-outlive-their-end.md)
 - [A payment that was submitted in time was certified long after its deadline](bug-certified-after-deadline.md)
+- [A changed link document gets the result of the earlier link](bug-changed-link-gets-the-earlier-result.md)
 - [`submit --check` counted reserved funds](bug-check-counts-reserved-funds.md)
 - [A validator counted as complete while it reported a lost segment](bug-complete-with-a-lost-segment.md)
 - [A time reset made the connector refuse valid approvals](bug-connector-approvals-after-time-reset.md)
@@ -788,6 +792,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A control's item stopped generated clients](bug-control-violates-schema.md)
 - [A pacs.002 or camt.056 with `CpyDplct` COPY took effect](bug-copy-for-information-acts.md)
 - [The key against a copy of the other type refused other payments](bug-copy-key-refuses-another-payment.md)
+- [A copy of a settled payment gets `ORIGINAL-RJCT`](bug-copy-names-a-rejected-original.md)
 - [Two settings let a copy pay again](bug-copy-without-a-common-key.md)
 - [With `--intact-ids`, `42` paid again after `0042`](bug-csv-rewritten-number.md)
 - [A comma in an earlier column paid that column's digits](bug-csv-shifted-amount.md)
@@ -827,6 +832,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [`cancel` and `accept` exited with 1 for an open payment](bug-open-payment-exit-code.md)
 - [Another camt.050 got ACSC, and was not booked](bug-other-liquidity-transfer-booked.md)
 - [An honest connector skipped an indirect participant's limit](bug-participant-limit-skipped.md)
+- [A control that waits in a paused connector can still undo a later one](bug-paused-connectors-reorder-controls.md)
 - [A delivered payload stated another amount](bug-payload-hides-another-amount.md)
 - [A 404 of a proxy marks intact segments as lost](bug-proxy-404-marks-segments-lost.md)
 - [The queue skipped `acceptance` and suspensions](bug-queue-skips-checks.md)
@@ -840,12 +846,14 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [An `accept` that timed out told the creditor to close its own id](bug-remedy-resolves-creditors-id.md)
 - [`member remove` did not check open payments](bug-removal-check-ignores-open-payments.md)
 - [The callers of an authority's new key were refused](bug-renewed-authority-is-refused.md)
+- [A repeated `key rotate --key` reports an applied rotation as refused](bug-repeated-rotation-to-a-generated-key.md)
 - [A self-restart reverted to revoked S3 credentials](bug-restart-reverts-s3-credentials.md)
 - [A running connector ignored a restored key file](bug-restored-key-file.md)
 - [A retried control applied again, after a later one](bug-retried-control.md)
 - [A CSV file or a payment to a new member lost its outcome](bug-retry-after-directory-change.md)
 - [A retry after a move in the directory lost its outcome](bug-retry-after-directory-move.md)
 - [A return was refused after some changes of the directory](bug-return-after-a-bank-has-left.md)
+- [A return to a branch pays its head office's member, or is refused](bug-return-to-a-branch-selects-the-head-office.md)
 - [Open payments outlived a key's revocation](bug-revoked-key-open-payments.md)
 - [A round never ended, because no honest proposal was valid for another validator](bug-round-without-a-valid-proposal.md)
 - [The same batches stalled one round after another](bug-rounds-stall-in-a-row.md)
@@ -858,7 +866,9 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A stopped validator's reading moved ledger time](bug-stale-clock-reading.md)
 - [A registration changed the final status of a pacs.028](bug-status-before-registration.md)
 - [A stream gave an entry another date than its statement](bug-stream-has-wrong-business-date.md)
+- [A replayed document has other bytes under its `MsgId` after the upgrade](bug-streamed-documents-change-at-the-upgrade.md)
 - [A paid message got a bare RJCT after the upgrade](bug-stricter-rules-reject-paid-messages.md)
+- [A `submit` token cancels a queued payment by its location, and learns its `UETR`](bug-submit-token-cancels-by-location.md)
 - [A `submit` token listed the bank's payments](bug-submit-token-lists-payments.md)
 - [A suspended machine kept its key lease](bug-suspension-extends-key-lease.md)
 - [A time reset kept a window limit used up](bug-time-reset-keeps-window-usage.md)

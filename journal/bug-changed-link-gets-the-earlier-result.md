@@ -1,0 +1,29 @@
+# A changed link document gets the result of the earlier link
+
+**Found by** a model tester of [the fix for links after a directory change](bug-link-after-a-directory-change.md), which caused the first case and widened the second. It is open.
+
+**Steps.** Start a cluster of four, and add the directory entry `SAVEZZ00,Bank,1,,,`. The directory then never changes. A link has two legs of EUR 100.00: member 0 pays 2, and member 2 pays 3.
+
+*An invalid document.*
+
+1. Member 2 sends the link to `/v1/links?wait=false`. Member 0 sends its leg as a pacs.008 to `/v1/messages`, with these `legs`, and gets ACSC.
+2. Member 0 sends the same XML with another second leg: a new id, 500.00, and the unknown creditor `NONEZZ00`.
+
+It gets ACSC, although that leg does not exist. An unknown currency has the same effect. Before the fix it got 400, and with a valid creditor it gets AM05.
+
+*A corrected creditor.*
+
+1. Member 0 sends a link with new ids to `/v1/links?wait=false`, and gets `reserved`.
+2. It sends the link again with `SAVEZZ00` as the second leg's creditor. It gets `reserved`. Before the fix it got `conflict`, as it does with the creditor `1`.
+3. Member 2 sends the first document, which settles and pays member 3.
+4. Member 0 sends the corrected document again, and gets `settled`, although `SAVEZZ00` and its member got nothing. This step's result is older than that fix.
+
+Up to step 2, both showed in two of two runs. No money moves twice.
+
+**Cause.** `has_certified_legs` only checks that each transaction is a leg of some link, and compares nothing with the document.
+The comparison in `own_legs.rs` accepts any member as the former creditor of another debtor's leg to an indirect participant, whether or not that bank has ever moved.
+
+**Proposed fix.** For a refused document, compare the link's digest as `/v1/links` does, with only the unresolved creditors free. For another debtor's leg, accept only the members of the named bank's periods.
+An undated move leaves no period, so there the answer should give the certified creditor and say that it was not compared.
+
+**Test.** None yet.
