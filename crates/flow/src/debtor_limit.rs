@@ -4,11 +4,13 @@
 //! default, and may exceed that while the network has spare capacity. Its *credit* bounds what it
 //! submits here without effect: junk, late copies and invalid bundles alike. Among admitted debtors,
 //! the queue serves the one with the least recent weight for its *share*.
+//!
+//! Payments can use up both the rate and the credit, so each has a reserve for the other [`BundleClass`]es.
 
 use std::collections::BTreeMap;
 
 use pelham_types::{
-    AccountId, AccountStatus, BatchName, Bundle, Configuration, FaultBounds, Kind, Round, Timing,
+    AccountId, AccountStatus, BatchName, Bundle, Configuration, FaultBounds, Round, Timing,
     compute_weight,
 };
 
@@ -35,15 +37,34 @@ const MAX_SPARE_DEBT_US: u64 = 1_000_000;
 const MAX_FULL_CREDIT_TICK_MS: f64 = 25.0;
 /// The initial credit shrinks only to this fraction, which the largest bank's first bundles need.
 const MIN_INITIAL_CREDIT_FRACTION: f64 = 0.5;
+/// The weight beyond its credit that a debtor may submit in bundles without payments: a few requests.
+const CREDIT_RESERVE_WEIGHT: f64 = 64.0;
+/// The operations that a debtor may submit beyond its rate.
+const OPERATION_RESERVE_RATE: Rate = Rate { per_second: 1, burst: 4 };
+
+/// The limits that apply to a bundle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BundleClass {
+    /// Any bundle of no other class.
+    #[default]
+    Payment,
+    /// An operation, such as a key rotation, or a control with approvals. Either is costly to execute.
+    Operation,
+    /// Only answers, cancellations, closes and controls. No rate counts them: they earn credit only by
+    /// ending an open payment, which a rate has counted.
+    Priority,
+}
 
 /// What a bundle counts toward its debtor's limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BundleLoad {
     /// The weight without the keys, which a payment's interface adds.
     pub weight: u32,
-    /// The groups, except for a creditor's answers, whose number its debtors choose.
+    /// The limits that apply.
+    pub class: BundleClass,
+    /// The groups, except for `answer_count`.
     pub transfer_count: u64,
-    /// Those answers.
+    /// The answers, whose number other debtors choose, and the other groups with priority.
     pub answer_count: u64,
     /// What counts toward the default rate: the weight, but at least a minimum for each transfer.
     pub cost: u64,
@@ -66,6 +87,9 @@ struct Debtor {
     bucket: TokenBucket,
     /// The credit that is missing from the initial one. Negative above it.
     used_credit: f64,
+    /// The weight that was charged since the debtor last had credit.
+    used_reserve: f64,
+    operation_reserve: TokenBucket,
     /// The weight in all validators' batches within about the last second.
     recent_weight: f64,
     settled_weight: f64,
@@ -92,15 +116,23 @@ impl BundleLoad {
     pub fn new(bundle: &Bundle) -> Self {
         let (mut key_count, mut answer_count) = (0, 0);
         for instruction in &bundle.instructions {
-            let is_answer = matches!(instruction.kind, Kind::Accept { .. } | Kind::Reject { .. });
             key_count += u32::from(instruction.kind.is_key());
-            answer_count += u32::from(is_answer && instruction.payload_length == 0);
+            answer_count +=
+                u32::from(instruction.kind.has_priority() && instruction.payload_length == 0);
         }
+        let is_operation = bundle.authority.as_ref().is_some_and(|authority| {
+            authority.operation.is_some() || (answer_count > 0 && !authority.approvals.is_empty())
+        });
+        let answer_count = if is_operation { 0 } else { answer_count };
         let weight = bundle.get_weight() - key_count;
         let transfer_count = bundle.instructions.len() as u64 - u64::from(key_count + answer_count);
         let cost = u64::from(weight - answer_count).max(MIN_COST_PER_TRANSFER * transfer_count);
-        let cost = if transfer_count == 0 { 0 } else { cost };
-        Self { weight, transfer_count, answer_count: answer_count.into(), cost }
+        let (class, cost) = match transfer_count {
+            0 => (BundleClass::Priority, 0),
+            _ if is_operation => (BundleClass::Operation, cost),
+            _ => (BundleClass::Payment, cost),
+        };
+        Self { weight, class, transfer_count, answer_count: answer_count.into(), cost }
     }
 
     /// Returns what counts toward a rate limit, which thus bounds the bytes too.
@@ -112,8 +144,15 @@ impl BundleLoad {
 
 impl Default for Debtor {
     fn default() -> Self {
-        let (rate_limit, bucket) = (None, create_bucket(DEFAULT_DEBTOR_RATE));
-        Self { rate_limit, bucket, used_credit: 0.0, recent_weight: 0.0, settled_weight: 0.0 }
+        Self {
+            rate_limit: None,
+            bucket: create_bucket(DEFAULT_DEBTOR_RATE),
+            used_credit: 0.0,
+            used_reserve: 0.0,
+            operation_reserve: TokenBucket::new(OPERATION_RESERVE_RATE),
+            recent_weight: 0.0,
+            settled_weight: 0.0,
+        }
     }
 }
 
@@ -200,16 +239,28 @@ impl DebtorLimit {
         self.fair_window.start_round(round);
     }
 
-    /// Returns whether `debtor` has credit for another bundle, and is within its rate if the bundle
-    /// `has_transfers`.
-    pub fn is_admitted(&mut self, now_us: u64, id: AccountId, has_transfers: bool) -> bool {
-        self.advance_time(now_us);
+    fn has_credit(&self, id: AccountId) -> bool {
         let (initial_fraction, _) = self.get_credit_fractions();
+        self.debtors.get(&id).is_none_or(|debtor| {
+            debtor.used_credit < initial_fraction * debtor.get_initial_credit(self.gateway_count)
+        })
+    }
+
+    /// Returns whether debtor `id` has the credit and the rate for another bundle of `class`.
+    pub fn is_admitted(&mut self, now_us: u64, id: AccountId, class: BundleClass) -> bool {
+        self.advance_time(now_us);
+        let has_credit = self.has_credit(id);
         let debtor = self.debtors.entry(id).or_default();
         let tokens = debtor.bucket.count_tokens(now_us);
-        debtor.used_credit < initial_fraction * debtor.get_initial_credit(self.gateway_count)
+        let is_rate_exempt = match class {
+            BundleClass::Payment => false,
+            BundleClass::Operation => debtor.operation_reserve.count_tokens(now_us) > 0,
+            BundleClass::Priority => true,
+        };
+        (has_credit
+            || (class != BundleClass::Payment && debtor.used_reserve < CREDIT_RESERVE_WEIGHT))
             && match debtor.rate_limit {
-                _ if !has_transfers => true,
+                _ if is_rate_exempt => true,
                 Some(_) => tokens > 0,
                 None => {
                     tokens > self.window.estimate_queued_cost(Some(id)) / SPREAD_DIVISOR
@@ -242,7 +293,10 @@ impl DebtorLimit {
 
     /// Takes `weight` of credit for a submitted bundle, or returns it if `weight` is negative.
     pub fn charge_credit(&mut self, debtor: AccountId, weight: f64) {
-        self.debtors.entry(debtor).or_default().used_credit += weight;
+        let has_credit = self.has_credit(debtor);
+        let Debtor { used_credit, used_reserve, .. } = self.debtors.entry(debtor).or_default();
+        *used_credit += weight;
+        *used_reserve = if has_credit { 0.0 } else { (*used_reserve + weight).max(0.0) };
     }
 
     /// Records that this gateway has queued a bundle.
@@ -262,9 +316,10 @@ impl DebtorLimit {
         self.window.record_stored(batch, load.cost);
         let (payment_count, answer_count) = (load.cost / MIN_COST_PER_TRANSFER, load.answer_count);
         self.fair_window.record_stored(batch, debtor, BundleCounts { payment_count, answer_count });
-        let Debtor { rate_limit, bucket, recent_weight, .. } =
+        let Debtor { rate_limit, bucket, operation_reserve, recent_weight, .. } =
             self.debtors.entry(debtor).or_default();
         *recent_weight += f64::from(load.weight);
+        operation_reserve.charge_tokens(now_us, u64::from(load.class == BundleClass::Operation));
         if rate_limit.is_some() {
             bucket.charge_tokens(now_us, load.count_rated_transfers());
         } else if bucket.get_delay_us(now_us, 0) < MAX_SPARE_DEBT_US {

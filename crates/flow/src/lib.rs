@@ -23,7 +23,7 @@ mod token_bucket;
 pub use admission_window::AdmissionWindow;
 pub use author_limit::AuthorLimit;
 pub use copy_budget::{CopyBudget, CopyVerdict};
-pub use debtor_limit::{BundleEffect, BundleLoad, DebtorLimit, iter_rate_limits};
+pub use debtor_limit::{BundleClass, BundleEffect, BundleLoad, DebtorLimit, iter_rate_limits};
 pub use download_window::{DownloadWindow, SendMark};
 pub use hedged_fetch::{Demand, HedgedFetch, Redundancy};
 pub use peer_ranking::{PeerRanking, Verdict};

@@ -11,8 +11,8 @@ use pelham_types::{
     client_protocol::{BlockEntries, HEADER_INTERVAL_MS, Refusal, ServerMessage},
 };
 use tokio::{
-    sync::{Notify, watch},
-    time::{Instant, sleep},
+    sync::{Notify, OwnedSemaphorePermit, watch},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{FoundEntries, Gateway, Recipient, Waiter, report_store_error, session::Requester};
@@ -23,6 +23,8 @@ const CONFIGURATION_INTERVAL: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The receipts that a job has proved are sent after this time, even if more remain.
 const MAX_PROOF_JOB_TIME: Duration = Duration::from_millis(20);
+/// No job for the receipts of a bundle's repeated ids starts later, because its new ids wait meanwhile.
+const MAX_PROOF_DELAY: Duration = Duration::from_millis(50);
 
 /// Answers the waiters of each newly certified block and checks the standbys, until the gateway is
 /// dropped. The timer ends only while the network makes no progress.
@@ -74,7 +76,7 @@ impl Gateway {
                 self.metrics.lock().latency.record_sample(Duration::from_millis(latency_ms));
             }
             for waiter in report.repeats {
-                tokio::spawn(Arc::clone(self).answer_from_index(waiter, None));
+                tokio::spawn(Arc::clone(self).answer_from_index(waiter, None, true));
             }
         }
     }
@@ -122,12 +124,18 @@ impl Gateway {
 
     /// Sends the certified entries of `waiter`'s ids, in one message for each block, and then
     /// `PartlyExecuted` if some ids have none. Looks them up unless they are already `found`.
+    ///
+    /// If the waiter `may_have_new_ids`, a subscriber gets `UsedIds` in place of the receipts that
+    /// would wait for the member's budget.
     pub(crate) async fn answer_from_index(
         self: Arc<Self>,
         waiter: Waiter<Requester>,
         found: Option<FoundEntries>,
+        may_have_new_ids: bool,
     ) {
-        if let Err(refusal) = self.send_indexed_entries(&waiter, found).await {
+        let deadline = (may_have_new_ids && waiter.recipient.is_subscribed())
+            .then(|| Instant::now() + MAX_PROOF_DELAY);
+        if let Err(refusal) = self.send_indexed_entries(&waiter, found, deadline).await {
             waiter.recipient.send_message(&ServerMessage::Refused(refusal));
         }
     }
@@ -136,13 +144,14 @@ impl Gateway {
         self: &Arc<Self>,
         waiter: &Waiter<Requester>,
         found: Option<FoundEntries>,
+        deadline: Option<Instant>,
     ) -> Result<(), Refusal> {
         let (requester, ids) = (&waiter.recipient, Arc::clone(&waiter.ids));
-        let (member, quota) = (requester.get_member(), &requester.session.quota);
+        let member = requester.get_member();
         let mut found = match found {
             Some(found) => found,
             None => {
-                let _slot = quota.active_repeats.acquire().await;
+                let _slot = self.wait_for_retry_budget(requester, deadline).await;
                 self.run_retry_job(requester, move |gateway| {
                     Ok((gateway.state.find_entries(member, &ids)?, 0))
                 })
@@ -150,7 +159,11 @@ impl Gateway {
             }
         };
         while !found.is_empty() && requester.is_connected() {
-            let mut slot = Arc::clone(&quota.active_repeats).acquire_owned().await.ok();
+            let mut slot = self.wait_for_retry_budget(requester, deadline).await;
+            if slot.is_none() {
+                requester.send_message(&ServerMessage::UsedIds(found.list_ids()));
+                return Ok(());
+            }
             let blocks;
             let prove_blocks = |gateway: &Self| {
                 let (blocks, found) = gateway.prove_blocks(found)?;
@@ -173,15 +186,32 @@ impl Gateway {
         Ok(())
     }
 
-    /// Runs `job`, which also returns the bytes of its reply, within the member's budget for retries.
-    /// The permit is not held meanwhile, because the job may wait for the archive.
+    /// Returns one of the member's slots once its budget for retries allows a job, or `None` at `deadline`.
+    /// The budget's permit is not kept, because the job may wait for the archive.
+    async fn wait_for_retry_budget(
+        &self,
+        requester: &Requester,
+        deadline: Option<Instant>,
+    ) -> Option<OwnedSemaphorePermit> {
+        let wait = async {
+            let slot = Arc::clone(&requester.session.quota.active_repeats).acquire_owned().await;
+            drop(self.retry_throttle.admit_request(requester.get_quota_id().0).await);
+            slot.ok()
+        };
+        match deadline {
+            Some(deadline) if Instant::now() >= deadline => None,
+            Some(deadline) => timeout_at(deadline, wait).await.ok()?,
+            None => wait.await,
+        }
+    }
+
+    /// Runs `job`, which also returns the bytes of its reply, and charges the member's budget for retries.
     async fn run_retry_job<T: Send + 'static>(
         self: &Arc<Self>,
         requester: &Requester,
         job: impl FnOnce(&Self) -> Result<(T, usize), Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
         let member = requester.get_quota_id().0;
-        drop(self.retry_throttle.admit_request(member).await);
         let (result, cost) = self.run_blocking(job).await;
         let size_bytes = result.as_ref().map_or(0, |(_, size_bytes)| *size_bytes);
         let cost_ns = cost.as_nanos() as u64 + RETRY_BUDGET.byte_cost_ns * size_bytes as u64;

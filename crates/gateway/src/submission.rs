@@ -88,14 +88,31 @@ impl Gateway {
         requester: Requester,
         digest: Digest,
         ids: Vec<TransferId>,
+        has_priority: bool,
     ) {
         self.wait_for_budget(&requester).await;
         let was_checking = self.state.get_check_interval_ms().is_some();
-        let result = self.state.await_bundle(self.get_time_ms(), &requester, digest, ids);
+        let result =
+            self.state.await_bundle(self.get_time_ms(), &requester, digest, ids, has_priority);
         self.charge_budget(&requester, Duration::ZERO);
         self.finish_request(&requester, result.map(|()| Admission::Waiting));
         if !was_checking {
             self.check_signal.notify_one();
+        }
+    }
+
+    pub(crate) async fn handle_receipts(
+        self: &Arc<Self>,
+        requester: Requester,
+        ids: Vec<TransferId>,
+    ) {
+        self.wait_for_budget(&requester).await;
+        self.charge_budget(&requester, Duration::ZERO);
+        match self.state.admit_ids(self.get_time_ms(), &requester, ids) {
+            Ok(waiter) => {
+                drop(tokio::spawn(Arc::clone(self).answer_from_index(waiter, None, false)))
+            }
+            Err(refusal) => requester.send_message(&ServerMessage::Refused(refusal)),
         }
     }
 
@@ -161,7 +178,7 @@ impl Gateway {
         match result {
             Ok(Admission::Queued(_) | Admission::Waiting) => {}
             Ok(Admission::Executed(waiter, found)) => {
-                tokio::spawn(Arc::clone(self).answer_from_index(waiter, Some(found)));
+                tokio::spawn(Arc::clone(self).answer_from_index(waiter, Some(found), true));
             }
             Err(refusal) => requester.send_message(&ServerMessage::Refused(refusal)),
         }

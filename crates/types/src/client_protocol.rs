@@ -91,13 +91,16 @@ impl Cursor {
 pub enum ClientRequest {
     /// Disseminates `bundle` with its concatenated `payloads`, unless one of its ids has a
     /// certified outcome. Answered by `Outcomes`, and then by `PartlyExecuted` if some id has none.
+    /// A subscriber may get `UsedIds` in place of the last of those.
     Submit { bundle: Bundle, payloads: Bytes },
     /// Makes the validator a standby gateway of the member's bundle. Answered by `BundleRequest`
-    /// while the bundle is overdue, and like a `Submit` once it is executed.
+    /// while the bundle is overdue, and like a `Submit` once it is executed. Unless it `has_priority`,
+    /// there is no request while the member is beyond its rate.
     Await {
         bundle_digest: Digest,
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         ids: Vec<TransferId>,
+        has_priority: bool,
     },
     /// Returns a transfer's receipt.
     Lookup { debtor: AccountId, id: TransferId, min_height: Height },
@@ -166,6 +169,12 @@ pub enum ClientRequest {
     /// Returns a part of a snapshot, or certified headers or blocks, for an observer. A request for
     /// anything else, such as chunks, is refused.
     Ledger(#[borsh(deserialize_with = "read_ledger_request")] Box<PeerRequest>),
+    /// Asks for the `Outcomes` of the member's `ids`, and then `PartlyExecuted` if some id has none. It
+    /// waits for the member's budget for retries.
+    Receipts {
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
+        ids: Vec<TransferId>,
+    },
 }
 
 fn read_ledger_request(reader: &mut impl io::Read) -> io::Result<Box<PeerRequest>> {
@@ -176,7 +185,8 @@ impl ClientRequest {
     /// Returns the `Await` request for `bundle`.
     pub fn build_await(network_id: &Digest, bundle: &Bundle) -> Self {
         let ids = bundle.instructions.iter().map(|instruction| instruction.id).collect();
-        Self::Await { bundle_digest: bundle.compute_digest(network_id), ids }
+        let has_priority = bundle.iter_groups().all(|group| group[0].kind.has_priority());
+        Self::Await { bundle_digest: bundle.compute_digest(network_id), ids, has_priority }
     }
 }
 
@@ -329,6 +339,12 @@ pub enum ServerMessage {
     Ledger(Box<PeerResponse>),
     /// Replaces `Outcomes` for a subscriber's `Await` if each instruction of the bundle has an entry.
     BundleOutcomes(Box<BundleOutcomes>),
+    /// Ends the answer to a subscriber's `Submit` or `Await`: these ids have entries, whose proofs would wait
+    /// for the member's budget. The client sends the other ids in another bundle, and asks for `Receipts`.
+    UsedIds(
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
+        Vec<TransferId>,
+    ),
 }
 
 impl ServerMessage {

@@ -148,6 +148,12 @@ impl Kind {
         matches!(self, Self::Accept { .. } | Self::Reject { .. } | Self::Cancel { .. })
     }
 
+    /// Returns whether this kind answers or stops payments. Without a payload, it never waits behind them.
+    #[inline]
+    pub fn has_priority(&self) -> bool {
+        self.is_answer() || matches!(self, Self::Close { .. } | Self::SetControl { .. })
+    }
+
     /// Returns whether only the ledger writes this kind.
     #[inline]
     pub fn is_derived(&self) -> bool {

@@ -83,6 +83,8 @@ struct Gateway {
     /// The refusals since the last delivery, counting one for each pause.
     refusal_count: u32,
     paused_until_ms: u64,
+    /// The same for bundles with priority, which a refusal of payments does not pause.
+    priority_paused_until_ms: u64,
     /// The pool's `request_count` at its last `Submit`, and at its last `Await`.
     submit_sequence: u64,
     await_sequence: u64,
@@ -119,6 +121,7 @@ impl GatewayPool {
             max_upload_count: usize::MAX,
             refusal_count: 0,
             paused_until_ms: 0,
+            priority_paused_until_ms: 0,
             submit_sequence: 0,
             await_sequence: 0,
         };
@@ -218,6 +221,16 @@ impl GatewayPool {
             gateway.paused_until_ms = now_ms + (pause_ms << gateway.refusal_count);
             gateway.refusal_count = MAX_DOUBLINGS.min(gateway.refusal_count + 1);
         }
+    }
+
+    /// Extends the gateway's current pause to bundles with priority.
+    pub fn pause_priority(&mut self, index: ValidatorIndex) {
+        let gateway = self.get_gateway_mut(index);
+        gateway.priority_paused_until_ms = gateway.paused_until_ms;
+    }
+
+    pub fn get_responsive(&self) -> &[ValidatorIndex] {
+        &self.responsive
     }
 
     pub fn close_connection(&mut self, now_ms: u64, index: ValidatorIndex) {
@@ -396,12 +409,17 @@ impl GatewayPool {
     /// Returns the least recently used of the best `spread` usable gateways that have the fewest
     /// unfinished uploads. Outside the best half of all gateways, failing ones are left out, because
     /// copies of their bundles would use up the budget.
-    pub fn select_primary(&self) -> Option<ValidatorIndex> {
+    pub fn select_primary(&self, has_priority: bool) -> Option<ValidatorIndex> {
         let is_needed = |&(rank, index): &(usize, ValidatorIndex)| {
             2 * rank < self.gateways.len()
                 || self.get_gateway(index).failure_rate <= TOLERATED_FAILURE_RATE
         };
-        let best = self.iter_usable().take(self.spread).enumerate().filter(is_needed).map(|x| x.1);
+        let best = self
+            .iter_usable(has_priority)
+            .take(self.spread)
+            .enumerate()
+            .filter(is_needed)
+            .map(|x| x.1);
         best.min_by_key(|&index| {
             let gateway = self.get_gateway(index);
             (gateway.uploads.len(), gateway.submit_sequence)
@@ -421,11 +439,15 @@ impl GatewayPool {
         others.min_by_key(|&index| self.get_gateway(index).await_sequence)
     }
 
-    fn iter_usable(&self) -> impl Iterator<Item = ValidatorIndex> {
-        self.responsive.iter().copied().filter(|&index| {
+    fn iter_usable(&self, has_priority: bool) -> impl Iterator<Item = ValidatorIndex> {
+        self.responsive.iter().copied().filter(move |&index| {
             let gateway = self.get_gateway(index);
-            self.now_ms >= gateway.paused_until_ms
-                && gateway.uploads.len() < gateway.max_upload_count
+            let paused_until_ms = if has_priority {
+                gateway.priority_paused_until_ms
+            } else {
+                gateway.paused_until_ms
+            };
+            self.now_ms >= paused_until_ms && gateway.uploads.len() < gateway.max_upload_count
         })
     }
 }

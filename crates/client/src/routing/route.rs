@@ -8,6 +8,8 @@ use super::{BundleId, upload_probe::PendingUpload};
 pub(super) struct Route {
     pub id: BundleId,
     pub weight: u32,
+    /// Whether it answers or stops payments, and so must not wait behind them.
+    pub has_priority: bool,
     pub created_at_ms: u64,
     /// The verified height at that time, and the highest of the bundle's outcomes so far.
     pub created_at_height: Height,

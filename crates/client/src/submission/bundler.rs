@@ -2,6 +2,7 @@
 //!
 //! Every validator checks every bundle's signature, so the bundler leaves an interval between two
 //! bundles, unless the size limits force more. A transfer that arrives after a longer gap is sent at once.
+//! Requests with priority have bundles of their own, which gateways admit beyond the member's rate.
 
 use std::{
     iter,
@@ -119,9 +120,9 @@ pub(super) async fn run_bundler(
     }
 }
 
-/// Splits `items` into valid bundles, each with the expiry time of its first item. Items with equal
-/// expiry times keep their order. Two copies of a link never share a bundle: the ledger would read
-/// them as one malformed link, as soon as the items between them are answered.
+/// Splits `items` into valid bundles, each with the expiry time of its first item, and first those
+/// with priority. Items with equal expiry times keep their order. Two copies of a link never share a
+/// bundle: the ledger would read them as one malformed link, as soon as the items between them are answered.
 fn split_into_bundles<C>(
     mut items: Vec<Item<C>>,
     max_transfers: usize,
@@ -129,7 +130,7 @@ fn split_into_bundles<C>(
 ) -> Vec<Vec<Item<C>>> {
     let mut bundles: Vec<Vec<Item<C>>> = Vec::new();
     let (mut transfer_count, mut payload_bytes, mut instruction_count) = (0, 0, 0);
-    items.sort_by_key(Item::get_expiry_ms);
+    items.sort_by_key(|item| (!item.has_priority(), item.get_expiry_ms()));
     for item in items {
         let id_count = item.iter_transfers().flat_map(Transfer::iter_ids).count();
         let stored_bytes: usize = item.iter_transfers().map(Transfer::get_max_stored_bytes).sum();
@@ -140,6 +141,7 @@ fn split_into_bundles<C>(
             transfer_count < max_transfers
                 && instruction_count + id_count <= Bundle::MAX_INSTRUCTIONS
                 && payload_bytes + stored_bytes <= Bundle::MAX_TOTAL_PAYLOAD_BYTES
+                && bundle[0].has_priority() == item.has_priority()
                 && bundle[0].get_expiry_ms() >= earliest_expiry_ms
                 && (link.is_none() || bundle.iter().all(|other| other.get_link() != link))
         });
@@ -159,7 +161,7 @@ fn split_into_bundles<C>(
 
 #[cfg(test)]
 mod tests {
-    use pelham_types::{AccountId, CurrencyCode, Kind, MAX_PAYLOAD_BYTES};
+    use pelham_types::{AccountId, CloseReason, CurrencyCode, Kind, MAX_PAYLOAD_BYTES};
 
     use super::*;
     use crate::{Cursor, LinkedTransfers};
@@ -204,16 +206,14 @@ mod tests {
         assert_eq!(get_bundle_lengths(expiring.into()), [2, 2, 1, 2, 1]);
     }
 
-    /// Gateways exempt only a bundle without payments from a rate limit. See
-    /// `journal/bug-rate-limit-delays-acceptance.md`.
+    /// Gateways exempt only a bundle without payments from a rate limit.
     #[test]
-    #[should_panic(expected = "an acceptance shares a bundle with a payment")]
-    fn known_issue_an_acceptance_waits_for_the_rate_limit_of_its_bundle() {
+    fn requests_with_priority_precede_payments_in_bundles_of_their_own() {
         let payment = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1);
         let payment_id = pelham_types::TransferId::from_u128(1);
         let kind = Kind::Accept { payment_id, first_entry: Cursor::default() };
         let acceptance = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1).with_kind(kind);
-        let lengths = get_bundle_lengths(vec![payment, acceptance]);
-        assert_eq!(lengths, [1, 1], "an acceptance shares a bundle with a payment");
+        let resolution = payment.clone().with_payload("invoice").into_close(CloseReason::Resolved);
+        assert_eq!(get_bundle_lengths(vec![payment, acceptance, resolution]), [2, 1]);
     }
 }

@@ -31,7 +31,7 @@ pub(super) struct Comparator {
 
 impl Comparison {
     pub fn get_reserved_bytes(&self) -> usize {
-        get_reserved_bytes(self.transfer.payload.len())
+        get_reserved_bytes(&self.transfer)
     }
 
     /// Returns whether the submitter's receipt lacks the opening that proves its payload.

@@ -22,6 +22,7 @@ use super::{
     comparison::Comparison,
     link::{Link, LinkEvent},
     pending_bundle::PendingBundle,
+    repeats::{RepeatLoad, RepeatQueue},
     stale_keys::StaleKeyHandler,
 };
 use crate::{
@@ -39,7 +40,9 @@ const MIN_SPLIT_AGE: Duration = Duration::from_secs(2);
 struct Driver {
     endpoint: Arc<Endpoint>,
     shared: Arc<SharedState>,
+    /// Each of `bundles` is either in `router` or in `repeats`.
     router: Router,
+    repeats: RepeatQueue,
     started_at: Instant,
     bundles: BTreeMap<BundleId, PendingBundle>,
     links: BTreeMap<ValidatorIndex, Link>,
@@ -73,6 +76,7 @@ pub(super) async fn run_driver(
         (endpoint.validator_order.clone(), endpoint.network.genesis.timing);
     let mut driver = Driver {
         credentials: endpoint.get_credentials(),
+        repeats: RepeatQueue::new(shared.max_bytes, endpoint.options.receipt_timeout),
         endpoint,
         shared,
         router: Router::new(RouterConfig { gateway_order, timing }),
@@ -117,7 +121,10 @@ pub(super) async fn run_driver(
             }
             driver.follow_rotation();
             driver.expire_bundles();
+            driver.repeat_standby_claims();
             driver.apply_actions();
+            driver.request_receipts();
+            driver.publish_limits();
         }
     }
 }
@@ -136,6 +143,9 @@ impl Driver {
     fn add_bundle(&mut self, mut bundle: PendingBundle) {
         bundle.record_signature();
         self.router.handle_bundle(self.get_time_ms(), bundle.id, bundle.weight);
+        if bundle.has_priority() {
+            self.router.prioritize_bundle(bundle.id);
+        }
         self.bundles.insert(bundle.id, bundle);
     }
 
@@ -168,6 +178,7 @@ impl Driver {
         if matches!(message, ServerMessage::BundleRequest | ServerMessage::Refused(_)) {
             self.log_event(id, gateway, &message);
         }
+        let is_repeat = self.repeats.contains(id);
         match (message, self.bundles.get_mut(&id)) {
             // Most `Outcomes` repeat those of another gateway, and need no hashing.
             (ServerMessage::Outcomes(entries), Some(_)) => {
@@ -188,11 +199,22 @@ impl Driver {
                 self.record_ledger_time(gateway, 0, 0);
             }
             (ServerMessage::ArchivedIds(ids), Some(_)) => self.isolate_archived_ids(id, &ids),
+            (ServerMessage::UsedIds(ids), Some(_)) => {
+                self.handle_used_ids(id, gateway, &ids);
+                return true;
+            }
+            (ServerMessage::BundleRequest, _) if is_repeat => self.repeats.record_dispute(id),
+            // The request times out. The refusal says nothing about the gateway's room for bundles.
+            (ServerMessage::Refused(_), _) if is_repeat => return false,
             (ServerMessage::PartlyExecuted, Some(bundle)) => {
+                if is_repeat && !bundle.has_entry {
+                    bundle.claimant.into_iter().for_each(|x| self.router.record_failure(x));
+                }
                 bundle.is_partly_executed = true;
                 let has_new_close = bundle.handle_used_keys();
                 self.resubmit_stale_transfers(id);
                 let is_replaced = has_new_close
+                    || is_repeat
                     || self.bundles.get(&id).is_none_or(PendingBundle::has_answered_transfer);
                 if is_replaced {
                     self.sign_unanswered(id);
@@ -208,6 +230,54 @@ impl Driver {
             _ => {}
         }
         event.is_some_and(|event| self.router.handle_event(now_ms, gateway, event))
+    }
+
+    /// Moves the transfers of bundle `id` without `used_ids` to new bundles, and the bundle to `repeats`.
+    ///
+    /// The claim has no proof. A primary could as well drop the bundle, and is found out by the request for
+    /// the receipts. A standby's claim counts only as its request for the bundle, within the copy budget.
+    fn handle_used_ids(&mut self, id: BundleId, gateway: ValidatorIndex, used_ids: &[TransferId]) {
+        let Some(bundle) = self.bundles.get_mut(&id) else { return };
+        if self.repeats.contains(id) || used_ids.len() > Bundle::MAX_INSTRUCTIONS {
+            return;
+        }
+        bundle.claimant = Some(gateway);
+        if !bundle.holders.contains(gateway) && !bundle.has_entry {
+            return;
+        }
+        let used_ids = BTreeSet::from_iter(used_ids);
+        let transfers = bundle.take_transfers_without(|id| used_ids.contains(id));
+        self.read_tasks.spawn(self.stale_key_handler.clone().handle_transfers(transfers));
+        bundle.leave_window(self.repeats.is_overflowing());
+        let (transfer_count, size_bytes) = (bundle.unanswered_count, bundle.reserved_bytes);
+        if !bundle.instructions.iter().any(|x| used_ids.contains(&x.id)) {
+            self.router.record_failure(gateway);
+        }
+        self.router.abandon_bundle(id);
+        self.repeats.add_bundle(id, RepeatLoad { transfer_count, size_bytes });
+        self.remove_if_answered(id);
+    }
+
+    /// A standby sends `UsedIds` once, and the router follows only requests that are repeated.
+    fn repeat_standby_claims(&mut self) {
+        let now_ms = self.get_time_ms();
+        let min_age = Duration::from_millis(self.router.get_median_latency_ms());
+        for bundle in self.bundles.values() {
+            if let Some(gateway) = bundle.claimant
+                && bundle.created_at.elapsed() >= min_age
+            {
+                self.router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(bundle.id));
+            }
+        }
+    }
+
+    fn request_receipts(&mut self) {
+        let gateways = self.router.get_responsive_gateways();
+        for (id, gateway) in self.repeats.poll_requests(self.get_time_ms(), gateways) {
+            self.log_event(id, gateway, format_args!("Receipts"));
+            let bundle = self.bundles.get_mut(&id).expect("the bundle is unfinished");
+            self.links[&gateway].send_await(bundle.build_receipts_message());
+        }
     }
 
     /// Moves the other transfers of bundle `id` to new bundles. The gateway's claim has no proof,
@@ -233,6 +303,7 @@ impl Driver {
         self.remove_if_answered(id);
         let Some(mut bundle) = self.bundles.remove(&id) else { return };
         self.router.abandon_bundle(id);
+        self.repeats.remove_bundle(id);
         let endpoint = Arc::clone(&self.endpoint);
         let earliest_ms = self.shared.ledger_clock.borrow().get_earliest_time_ms();
         self.signing_tasks.spawn_blocking(move || {
@@ -328,6 +399,7 @@ impl Driver {
         self.bundles.values_mut().for_each(|bundle| bundle.expire_callers(now));
         for (id, bundle) in self.bundles.extract_if(.., |_, bundle| bundle.is_answered()) {
             self.router.abandon_bundle(id);
+            self.repeats.remove_bundle(id);
             self.shared.free_bytes.add_permits(bundle.reserved_bytes);
         }
     }
@@ -336,7 +408,9 @@ impl Driver {
     fn remove_if_answered(&mut self, id: BundleId) {
         if let Some((_, bundle)) = self.bundles.extract_if(id..=id, |_, x| x.is_answered()).next() {
             self.shared.free_bytes.add_permits(bundle.reserved_bytes);
-            self.router.handle_completion(self.started_at.elapsed().as_millis() as u64, id);
+            let now_ms = self.started_at.elapsed().as_millis() as u64;
+            self.router.handle_completion(now_ms, id);
+            self.repeats.handle_completion(now_ms, id);
         }
     }
 
@@ -355,7 +429,9 @@ impl Driver {
                 Action::Disconnect(gateway) => drop(self.links.remove(&gateway)),
                 Action::Submit { bundle, gateway, reason } => {
                     self.log_event(bundle, gateway, reason);
-                    self.links[&gateway].send_submit(&self.bundles[&bundle].submit_message);
+                    let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
+                    bundle.holders.insert(gateway);
+                    self.links[&gateway].send_submit(&bundle.submit_message);
                 }
                 Action::Probe { bundle, gateway } => {
                     self.log_event(bundle, gateway, format_args!("Probe"));
@@ -368,9 +444,18 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Requests with priority take up to half of the payments' window, and payments none of theirs.
+    fn publish_limits(&self) {
+        let SharedState { intake, priority_intake, .. } = &*self.shared;
         let (size, latency_ms) =
             (self.router.get_window_size(), self.router.get_median_latency_ms());
-        self.shared.intake.set_limits(size, self.router.get_queue_size(), latency_ms);
+        let priority_size = self.router.get_priority_window_size();
+        priority_intake.set_limits(priority_size, priority_size, latency_ms);
+        let size = size - priority_intake.count_pending().min(size / 2);
+        intake.pause_waiters(self.repeats.is_full());
+        intake.set_limits(size, self.router.get_queue_size(), latency_ms);
         self.shared
             .bundle_interval_ms
             .store(self.router.get_bundle_interval_ms(), Ordering::Relaxed);

@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -30,6 +30,8 @@ pub(super) struct Intake {
     /// The limit on `unsigned_count`.
     queue_size: AtomicU64,
     retry_after_ms: AtomicU64,
+    /// Whether the callers that can wait must do so, whatever the window.
+    are_waiters_paused: AtomicBool,
     pending_count: AtomicU64,
     /// Those of the pending transfers that are in no bundle yet.
     unsigned_count: AtomicU64,
@@ -55,6 +57,15 @@ impl Intake {
         self.window_size.store(window_size, SeqCst);
         self.queue_size.store(queue_size, SeqCst);
         self.serve_waiters();
+    }
+
+    /// Makes callers of [`Self::reserve_slot`] wait while `is_paused`. [`Self::set_limits`] must follow.
+    pub fn pause_waiters(&self, is_paused: bool) {
+        self.are_waiters_paused.store(is_paused, SeqCst);
+    }
+
+    pub fn count_pending(&self) -> u64 {
+        self.pending_count.load(SeqCst)
     }
 
     /// Fails if the window is full, with the transfers that wait for it.
@@ -97,6 +108,9 @@ impl Intake {
     }
 
     fn reserve_waiter_slot(self: &Arc<Self>, transfer_count: u64) -> Option<WindowSlot> {
+        if self.are_waiters_paused.load(SeqCst) {
+            return None;
+        }
         self.reserve_slot_below(transfer_count, |size| size - size / RESERVE_DIVISOR)
     }
 

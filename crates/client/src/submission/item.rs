@@ -8,7 +8,7 @@ use std::{
 use pelham_types::{Kind, Link};
 use tokio::time::Instant;
 
-use super::{Caller, get_reserved_bytes};
+use super::{Caller, get_reserved_bytes, has_priority};
 use crate::Transfer;
 
 /// One transfer, or the legs of one debtor's link, each with its caller. The legs have one deadline and
@@ -67,7 +67,11 @@ impl<C> Item<C> {
     }
 
     pub fn get_reserved_bytes(&self) -> usize {
-        self.iter_transfers().map(|transfer| get_reserved_bytes(transfer.payload.len())).sum()
+        self.iter_transfers().map(get_reserved_bytes).sum()
+    }
+
+    pub fn has_priority(&self) -> bool {
+        self.iter_transfers().all(has_priority)
     }
 }
 

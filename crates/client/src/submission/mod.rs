@@ -7,6 +7,10 @@
 //! gateway, and delivers the results that the links have verified. Beyond the router's window,
 //! the `intake` makes new transfers wait or refuses them, before any work is spent on them.
 //! Every step handles an `item`, so that none separates the legs of a link.
+//!
+//! Three classes of requests never wait behind each other. Those with *priority*, which answer or stop
+//! payments, have their own window and bundles. Retries leave the window for the queue of `repeats`
+//! once a gateway reports that their ids are used. All others are payments.
 
 mod bundler;
 mod comparison;
@@ -18,6 +22,7 @@ mod ledger_clock;
 mod link;
 mod migration;
 mod pending_bundle;
+mod repeats;
 mod stale_keys;
 
 use std::{
@@ -77,6 +82,8 @@ struct Caller {
     fallback: Option<Box<TransferResult>>,
     /// Released with the result.
     slot: Option<WindowSlot>,
+    /// Whether it has called a function that waits for room, and so slows down with the client.
+    has_backpressure: bool,
 }
 
 /// The entry point of the submission tasks, which end after it is dropped.
@@ -84,8 +91,6 @@ pub(crate) struct Submitter {
     shared: Arc<SharedState>,
     /// Bounded by `SharedState::free_bytes`.
     transfers: mpsc::UnboundedSender<Item>,
-    /// The initial `SharedState::free_bytes`.
-    max_bytes: usize,
     receipt_timeout: Duration,
     comparator: Arc<Comparator>,
     migration_check: Arc<MigrationCheck>,
@@ -97,7 +102,10 @@ pub(crate) struct Submitter {
 struct SharedState {
     /// The unused part of `max_pending_bytes`.
     free_bytes: Semaphore,
+    /// The initial `free_bytes`.
+    max_bytes: usize,
     intake: Arc<Intake>,
+    priority_intake: Arc<Intake>,
     /// The greatest height of a delivered result.
     result_height: AtomicU64,
     /// Starts the driver before the first bundle.
@@ -111,6 +119,10 @@ struct SharedState {
 }
 
 impl SharedState {
+    fn select_intake<C>(&self, item: &Item<C>) -> &Arc<Intake> {
+        if item.has_priority() { &self.priority_intake } else { &self.intake }
+    }
+
     async fn wait_until_ready(&self) {
         drop(self.is_ready.subscribe().wait_for(|is_ready| *is_ready).await);
     }
@@ -119,7 +131,8 @@ impl SharedState {
 impl Caller {
     fn new(responder: Responder, deadline: Instant) -> Self {
         let admitted_at = Instant::now();
-        Self { responder: Some(responder), admitted_at, deadline, fallback: None, slot: None }
+        let (responder, fallback, slot) = (Some(responder), None, None);
+        Self { responder, admitted_at, deadline, fallback, slot, has_backpressure: false }
     }
 
     /// Delivers `result`, unless the caller already has one.
@@ -143,6 +156,7 @@ impl Caller {
             deadline: self.deadline,
             fallback: None,
             slot,
+            has_backpressure: self.has_backpressure,
         }
     }
 
@@ -161,10 +175,12 @@ impl Drop for Caller {
 impl Submitter {
     pub fn start(endpoint: &Arc<Endpoint>, reader: &Arc<Reader>) -> Self {
         let max_bytes = (endpoint.options.max_pending_bytes)
-            .clamp(get_reserved_bytes(MAX_PAYLOAD_BYTES), Semaphore::MAX_PERMITS);
+            .clamp(MAX_PAYLOAD_BYTES + TRANSFER_OVERHEAD_BYTES, Semaphore::MAX_PERMITS);
         let shared = Arc::new(SharedState {
             free_bytes: Semaphore::new(max_bytes),
+            max_bytes,
             intake: Arc::default(),
+            priority_intake: Arc::default(),
             result_height: AtomicU64::new(0),
             start_signal: Notify::new(),
             statistics: watch::Sender::default(),
@@ -175,7 +191,9 @@ impl Submitter {
             )),
         });
         let window = AdmissionWindow::new(endpoint.network.genesis.timing);
-        shared.intake.set_limits(window.get_size(0), window.get_queue_size(), 0);
+        for intake in [&shared.intake, &shared.priority_intake] {
+            intake.set_limits(window.get_size(0), window.get_queue_size(), 0);
+        }
         let (transfers, transfer_receiver) = mpsc::unbounded_channel();
         let (bundles, bundle_receiver) = mpsc::channel(BUNDLE_QUEUE_LENGTH);
         let comparator = Arc::new(Comparator::new(Arc::clone(endpoint), Arc::clone(reader)));
@@ -211,7 +229,6 @@ impl Submitter {
         Self {
             shared,
             transfers,
-            max_bytes,
             receipt_timeout,
             comparator,
             migration_check,
@@ -240,7 +257,7 @@ impl Submitter {
         };
         let (legs, results) = legs.into_iter().map(add_responder).unzip();
         let item = Item::Legs(legs);
-        if item.get_reserved_bytes() > self.max_bytes {
+        if item.get_reserved_bytes() > self.shared.max_bytes {
             return Err(SubmitError::LinkTooLarge(item.get_reserved_bytes()));
         }
         self.submit_item(item).await.map(|()| results)
@@ -255,20 +272,21 @@ impl Submitter {
         }
         let (transfer_count, reserved_bytes) =
             (item.len() as u64, item.get_reserved_bytes() as u32);
+        let intake = self.shared.select_intake(&item);
         let reserve_room = async {
-            let slot = self.shared.intake.reserve_slot(transfer_count).await;
+            let slot = intake.reserve_slot(transfer_count).await;
             Some((slot, self.shared.free_bytes.acquire_many(reserved_bytes).await.ok()?))
         };
         let room = timeout_at(deadline, reserve_room).await.ok().flatten();
-        self.queue_item(room, item, deadline)
+        self.queue_item(room, item, deadline, true)
     }
 
     pub fn try_submit(&self, transfer: Transfer, responder: Responder) -> Result<(), SubmitError> {
         check_transfer(&transfer)?;
         let item = Item::Transfer((transfer, responder));
         let permit = self.shared.free_bytes.try_acquire_many(item.get_reserved_bytes() as u32).ok();
-        let room = self.shared.intake.try_reserve_slot().zip(permit);
-        self.queue_item(room, item, Instant::now() + self.receipt_timeout)
+        let room = self.shared.select_intake(&item).try_reserve_slot().zip(permit);
+        self.queue_item(room, item, Instant::now() + self.receipt_timeout, false)
     }
 
     pub fn check_capacity(&self) -> Result<(), Overload> {
@@ -340,9 +358,11 @@ impl Submitter {
         room: Option<(WindowSlot, SemaphorePermit<'_>)>,
         item: Item<Responder>,
         deadline: Instant,
+        has_backpressure: bool,
     ) -> Result<(), SubmitError> {
         let (slot, permit) = room.ok_or(SubmitError::Overloaded)?;
         let mut item = item.map_callers(|responder| Caller::new(responder, deadline));
+        item.iter_mut().for_each(|(_, caller)| caller.has_backpressure = has_backpressure);
         item[0].1.slot = Some(slot);
         if self.needs_migration(&item) {
             self.queue_after_migration_check(item);
@@ -379,6 +399,12 @@ fn check_transfer(transfer: &Transfer) -> Result<(), SubmitError> {
     transfer.check_structure()
 }
 
-const fn get_reserved_bytes(payload_length: usize) -> usize {
-    payload_length + TRANSFER_OVERHEAD_BYTES
+/// Returns whether gateways admit `transfer` beyond the member's rate, in a bundle without payments.
+fn has_priority(transfer: &Transfer) -> bool {
+    transfer.close_reason.is_some() || (transfer.kind.has_priority() && !transfer.has_content())
+}
+
+/// The window bounds the overhead of requests with priority, so that they wait for no payment's memory.
+fn get_reserved_bytes(transfer: &Transfer) -> usize {
+    transfer.payload.len() + if has_priority(transfer) { 0 } else { TRANSFER_OVERHEAD_BYTES }
 }

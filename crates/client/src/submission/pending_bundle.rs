@@ -5,11 +5,15 @@ use std::{iter, sync::Arc, thread, time::Duration};
 use bytes::Bytes;
 use pelham_crypto::{envelope::PayloadDigests, hash_bytes};
 use pelham_types::{
-    Bundle, Digest, Instruction, Recipients, TransferId, client_protocol::ClientRequest, wire,
+    Bundle, Digest, Instruction, MemberSet, Recipients, TransferId, ValidatorIndex,
+    client_protocol::ClientRequest, wire,
 };
 use tokio::time::Instant;
 
-use super::{Caller, comparison::Comparison, get_reserved_bytes, intake::WindowSlot, item::Item};
+use super::{
+    Caller, comparison::Comparison, get_reserved_bytes, has_priority, intake::WindowSlot,
+    item::Item,
+};
 use crate::{
     CertifiedEntry, FingerprintKeys, Step, Transfer, TransferResult,
     credentials::Credentials,
@@ -31,6 +35,14 @@ pub(super) struct PendingBundle {
     pub await_message: Arc<Bytes>,
     /// Created for the first probe.
     probe_message: Option<Arc<Bytes>>,
+    /// The latest `Receipts` request.
+    receipts_message: Arc<Bytes>,
+    /// The gateways that were sent `submit_message`.
+    pub holders: MemberSet,
+    /// The last gateway that has claimed that some ids are used.
+    pub claimant: Option<ValidatorIndex>,
+    /// Whether one of the ids has a verified entry.
+    pub has_entry: bool,
     /// Whether a gateway has reported that some ids got no entry.
     pub is_partly_executed: bool,
     pub credentials: Arc<Credentials>,
@@ -115,7 +127,7 @@ impl PendingBundle {
                 callers.push((item_index, caller));
             }
         }
-        let reserved_bytes = transfers.iter().map(|x| get_reserved_bytes(x.payload.len())).sum();
+        let reserved_bytes = transfers.iter().map(get_reserved_bytes).sum();
         // A successor is installed after the configuration that lists it.
         let (credentials, configuration) =
             (endpoint.get_credentials(), endpoint.get_configuration());
@@ -187,6 +199,10 @@ impl PendingBundle {
                 payloads: content.payloads.into(),
             }),
             probe_message: None,
+            receipts_message: Arc::default(),
+            holders: MemberSet::default(),
+            claimant: None,
+            has_entry: false,
             is_partly_executed: false,
             credentials,
             created_at: Instant::now(),
@@ -227,7 +243,7 @@ impl PendingBundle {
         let items = self.transfers.chunk_by_mut(|left, right| left.item_index == right.item_index);
         let mut take_transfer = |sent: &mut SentTransfer| {
             self.unanswered_count -= 1;
-            self.reserved_bytes -= get_reserved_bytes(sent.transfer.payload.len());
+            self.reserved_bytes -= get_reserved_bytes(&sent.transfer);
             let transfer =
                 Transfer { expires_at_ms: Some(self.expires_at_ms), ..sent.transfer.clone() };
             (transfer, sent.caller.take_caller())
@@ -270,6 +286,30 @@ impl PendingBundle {
         })
     }
 
+    /// Returns a request for the receipts of the unanswered groups, which replaces any unsent one.
+    pub fn build_receipts_message(&mut self) -> &Arc<Bytes> {
+        let waiting = self.transfers.iter().filter(|sent| sent.caller.is_waiting());
+        let ids = waiting.flat_map(|sent| sent.transfer.iter_ids()).collect();
+        let request = (self.id, ClientRequest::Receipts { ids });
+        self.receipts_message = Arc::new(wire::encode_message(&request).into());
+        &self.receipts_message
+    }
+
+    /// Releases the window's slots. If `is_shedding`, callers without backpressure get `Unknown`.
+    pub fn leave_window(&mut self, is_shedding: bool) {
+        for SentTransfer { caller, .. } in &mut self.transfers {
+            caller.slot = None;
+            if is_shedding && caller.is_waiting() && !caller.has_backpressure {
+                self.unanswered_count -= 1;
+                caller.send_result(TransferResult::Unknown);
+            }
+        }
+    }
+
+    pub fn has_priority(&self) -> bool {
+        self.transfers.iter().all(|sent| has_priority(&sent.transfer))
+    }
+
     pub fn has_answered_transfer(&self) -> bool {
         self.unanswered_count < self.transfers.len()
     }
@@ -296,6 +336,7 @@ impl PendingBundle {
         let start = self.transfer_indexes.partition_point(|item| item.0 < id);
         for &(_, index) in self.transfer_indexes[start..].iter().take_while(|item| item.0 == id) {
             let sent = &mut self.transfers[index];
+            self.has_entry = true;
             if !sent.caller.is_waiting() {
                 continue;
             }

@@ -22,7 +22,7 @@ use std::{
 
 use parking_lot::Mutex;
 use pelham_execution::Store;
-use pelham_flow::{BundleLoad, DebtorLimit, iter_rate_limits};
+use pelham_flow::{BundleClass, BundleLoad, DebtorLimit, iter_rate_limits};
 use pelham_types::{
     AccountId, AuthorityError, BATCH_WINDOW_ROUNDS, BatchId, BlockVersion, Bundle, BundleError,
     Configuration, Digest, EncodedBundle, HashedBatch, Network, Round, Timing, TransferId,
@@ -186,7 +186,7 @@ impl<R: Recipient> GatewayState<R> {
         let key = key.ok_or_else(|| refuse_authority(AuthorityError::UnknownKey))?;
         let quota_id = get_quota_id(&configuration, member, &key);
         let load = BundleLoad::new(bundle);
-        self.check_capacity(now_ms, member, quota_id, load.transfer_count > 0)?;
+        self.check_capacity(now_ms, member, quota_id, load.class)?;
         // Charging before the verification also limits concurrent and invalid bundles, and copies.
         self.debtors.lock().charge_credit(quota_id, load.weight.into());
         Ok(())
@@ -197,10 +197,10 @@ impl<R: Recipient> GatewayState<R> {
         now_ms: u64,
         member: AccountId,
         quota_id: AccountId,
-        has_transfers: bool,
+        class: BundleClass,
     ) -> Result<(), Refusal> {
         let mut debtors = self.debtors.lock();
-        if !debtors.is_admitted(1000 * now_ms, quota_id, has_transfers) {
+        if !debtors.is_admitted(1000 * now_ms, quota_id, class) {
             return Err(self.build_overload_refusal());
         }
         self.sink.check_capacity(member, debtors.get_relative_usage(quota_id))
@@ -282,14 +282,26 @@ impl<R: Recipient> GatewayState<R> {
         recipient: &R,
         digest: Digest,
         ids: Vec<TransferId>,
+        has_priority: bool,
     ) -> Result<(), Refusal> {
+        let class = if has_priority { BundleClass::Priority } else { BundleClass::Payment };
+        let waiter = self.admit_ids(now_ms, recipient, ids)?;
+        self.waiters.lock().insert_waiter(digest, Waiter { is_standby: true, class, ..waiter });
+        Ok(())
+    }
+
+    /// Returns a waiter for the `ids` of an `Await` or a `Receipts` request.
+    pub(crate) fn admit_ids(
+        &self,
+        now_ms: u64,
+        recipient: &R,
+        ids: Vec<TransferId>,
+    ) -> Result<Waiter<R>, Refusal> {
         self.check_ready()?;
         if !(1..=Bundle::MAX_INSTRUCTIONS).contains(&ids.len()) {
             return Err(refuse_bundle(BundleError::InstructionCount(ids.len())));
         }
-        let waiter = self.create_waiter(now_ms, recipient, ids.into())?;
-        self.waiters.lock().insert_waiter(digest, Waiter { is_standby: true, ..waiter });
-        Ok(())
+        self.create_waiter(now_ms, recipient, ids.into())
     }
 
     /// Returns the longest time until the next [`Self::poll_overdue`], if any standby waits. That is
@@ -311,7 +323,7 @@ impl<R: Recipient> GatewayState<R> {
         digest: Digest,
         waiter: &Waiter<R>,
     ) -> Result<Admission<R>, Refusal> {
-        let Waiter { recipient, ids, is_looked_up, .. } = waiter;
+        let Waiter { recipient, ids, is_looked_up, class, .. } = waiter;
         // The `Submit` that follows a request finds the ids that another bundle has used since.
         if !is_looked_up {
             let found = self.find_entries(recipient.get_member(), ids)?;
@@ -320,7 +332,7 @@ impl<R: Recipient> GatewayState<R> {
             }
         }
         if self
-            .check_capacity(now_ms, recipient.get_member(), recipient.get_quota_id(), true)
+            .check_capacity(now_ms, recipient.get_member(), recipient.get_quota_id(), *class)
             .is_ok()
         {
             recipient.send_message(&ServerMessage::BundleRequest);
@@ -429,6 +441,7 @@ impl<R: Recipient> GatewayState<R> {
             ids,
             is_looked_up: false,
             is_standby: false,
+            class: BundleClass::Payment,
             registered_at_ms: now_ms,
             permit,
         })

@@ -1,10 +1,13 @@
 //! The receipts of a newly certified block, and of ids that earlier blocks hold.
 //!
 //! A bundle whose groups all executed has consecutive entries, so one range proof from the block in
-//! memory answers it. A bundle with a skipped group is answered through the ID index, because the
-//! entries that have its ids may be in any earlier blocks.
+//! memory answers it. A skipped group is answered through the ID index, because the entries that have
+//! its ids may be in any earlier blocks.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use pelham_execution::{ExecutedBlock, ExecutedBundle, StoreError};
 use pelham_flow::BundleEffect;
@@ -47,6 +50,11 @@ impl FoundEntries {
     /// Returns whether no entry remains.
     pub fn is_empty(&self) -> bool {
         self.sequences.is_empty()
+    }
+
+    /// Returns the ids that have entries, sent or not.
+    pub(crate) fn list_ids(&self) -> Vec<TransferId> {
+        self.ids.values().copied().collect()
     }
 }
 
@@ -127,7 +135,7 @@ impl<R: Recipient> GatewayState<R> {
                 report.latencies_ms.push(now_ms.saturating_sub(copy.queued_at_ms));
                 self.return_credit(&block, bundle, copy);
             }
-            if iter_group_entries(&block, bundle).count() < *group_count as usize {
+            if positions.is_empty() {
                 report.repeats.extend(awaited.waiters);
                 continue;
             }
@@ -135,6 +143,14 @@ impl<R: Recipient> GatewayState<R> {
             for waiter in &awaited.waiters {
                 let message = build_outcomes_message(waiter, bundle.digest, &proof, &range);
                 waiter.recipient.send_message(&message);
+            }
+            if iter_group_entries(&block, bundle).count() < *group_count as usize {
+                let sent_ids = BTreeSet::from_iter(range.entries.iter().map(|x| x.instruction.id));
+                report.repeats.extend(awaited.waiters.into_iter().map(|mut waiter| {
+                    waiter.ids =
+                        waiter.ids.iter().filter(|id| !sent_ids.contains(id)).copied().collect();
+                    waiter
+                }));
             }
         }
         Ok(report)

@@ -6,7 +6,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use pelham_flow::config::get_reordering_ms;
+use pelham_flow::{BundleClass, config::get_reordering_ms};
 use pelham_types::{AccountId, Digest, Height, Round, Timing, TransferId};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -67,6 +67,8 @@ pub struct Waiter<R> {
     /// Whether [`super::GatewayState::resolve_overdue`] has looked its ids up, and so will not block.
     pub is_looked_up: bool,
     pub(super) is_standby: bool,
+    /// What a standby's client claims. It decides only whether the gateway asks for the bundle.
+    pub(super) class: BundleClass,
     pub(super) registered_at_ms: u64,
     /// The waiter's part of its member's awaited ids.
     pub(super) permit: Arc<OwnedSemaphorePermit>,

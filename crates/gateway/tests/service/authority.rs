@@ -216,10 +216,10 @@ fn count_admitted_bundles(build_instruction: fn(TransferId) -> Instruction) -> u
     (0..MAX_BUNDLE_COUNT).take_while(execute_bundle).count()
 }
 
-/// The initial credit pays for 81 full bundles.
+/// The initial credit pays for 81 full bundles, and its reserve for one more of closes.
 #[test]
 fn closes_neither_earn_credit_nor_count_as_rejections() {
     assert_eq!(count_admitted_bundles(|id| Instruction::new(id, AccountId(3), EUR, 1, &[])), 200);
-    assert_eq!(count_admitted_bundles(|id| Instruction::new_close(id, CloseReason::Resolved)), 81);
+    assert_eq!(count_admitted_bundles(|id| Instruction::new_close(id, CloseReason::Resolved)), 82);
     assert_eq!(count_admitted_bundles(|id| Instruction::new(id, AccountId(3), EUR, 0, &[])), 17);
 }

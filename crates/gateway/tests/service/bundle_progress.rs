@@ -49,7 +49,7 @@ fn add_batch(fixture: &Fixture, state: &GatewayState<Inbox>, round: u16, bundle:
 fn await_bundle(fixture: &Fixture, state: &GatewayState<Inbox>, inbox: &Inbox) {
     let bundle = fixture.generate_bundle(MEMBER, 4).bundle;
     let ids = bundle.instructions.iter().map(|instruction| instruction.id).collect();
-    state.await_bundle(0, inbox, bundle.compute_digest(&fixture.network.id), ids).unwrap();
+    state.await_bundle(0, inbox, bundle.compute_digest(&fixture.network.id), ids, false).unwrap();
 }
 
 #[tokio::test]
@@ -64,6 +64,21 @@ async fn ids_of_an_overdue_bundle_are_looked_up_only_for_its_first_request() {
     });
     assert_eq!(needs_lookups, [true, false, false]);
     assert_eq!(*inbox.0.lock(), vec![ServerMessage::BundleRequest; 3]);
+}
+
+#[tokio::test]
+async fn standby_asks_a_member_without_credit_only_for_a_bundle_with_priority() {
+    for has_priority in [false, true] {
+        let (fixture, inbox) = (Fixture::start().await, Inbox::default());
+        let (state, bundle) = (create_state(&fixture), fixture.generate_bundle(MEMBER, 256).bundle);
+        while state.check_submission(2000, MEMBER, &bundle).is_ok() {}
+        let (digest, ids) =
+            (bundle.compute_digest(&fixture.network.id), vec![bundle.instructions[0].id]);
+        state.await_bundle(0, &inbox, digest, ids, has_priority).unwrap();
+        let (digest, waiter) = state.poll_overdue(2000).pop().unwrap();
+        state.resolve_overdue(2000, digest, &waiter).unwrap();
+        assert_eq!(inbox.0.lock().len(), usize::from(has_priority));
+    }
 }
 
 #[tokio::test]

@@ -20,6 +20,7 @@ mod open_payments;
 mod partitioned_pages;
 mod protocol;
 mod pushes;
+mod retries;
 mod sessions;
 mod slow_links;
 mod standby_receipts;

@@ -68,7 +68,7 @@ async fn bundle_whose_ids_repeat_after_queuing_gets_the_entries_of_both_blocks()
     wait_until(|| fixture.sink.bundles.lock().len() == 1).await;
     fixture.certify_block(vec![first]);
     fixture.certify_queued_bundles();
-    for expected in [(1, vec![old[0], old[2]]), (2, vec![new[0], new[1]])] {
+    for expected in [(2, vec![new[0], new[1]]), (1, vec![old[0], old[2]])] {
         assert_eq!(read_outcomes(&fixture, &mut client).await, expected);
     }
 }
@@ -276,7 +276,11 @@ async fn extreme_read_parameters_are_refused() {
         ClientRequest::Balances { height: None, min_height: u64::MAX },
         ClientRequest::Payloads { cursors: vec![Cursor { height: 1, ..last }] },
         ClientRequest::Payloads { cursors: vec![Cursor { height: 1, position: 0 }; 513] },
-        ClientRequest::Await { bundle_digest: fixture.network.id, ids: Vec::new() },
+        ClientRequest::Await {
+            bundle_digest: fixture.network.id,
+            ids: Vec::new(),
+            has_priority: false,
+        },
     ];
     let mut client = fixture.connect_raw(AccountId(2)).await;
     for request in &requests {

@@ -185,7 +185,7 @@ impl Gateway {
 
     pub fn await_bundle(&self, now_ms: u64, requester: &Requester, encoded: &EncodedBundle) {
         let ids = encoded.bundle.instructions.iter().map(|instruction| instruction.id).collect();
-        let result = self.state.await_bundle(now_ms, requester, encoded.digest, ids);
+        let result = self.state.await_bundle(now_ms, requester, encoded.digest, ids, false);
         self.finish_request(requester, result.map(|()| Admission::Waiting));
     }
 
