@@ -7,3 +7,8 @@ The load is 30,000 transfers/s of 2 KB with random ids, and all creditors read. 
 
 **Question.** Where does the time go after the fixes of rule version 5, which have not run on separate machines? How much of a round under attack is due to the disk, to the tick, to the attacker's moves and to the lack of a spare voter?
 One machine cannot answer this, because its cores and its disk limit 120 validators.
+
+## Second cluster
+
+**Question.** What do the frame thread of a machine with steal time, the slowest bundles and a two-phase payment wait for? Which prototypes shorten those waits? Do retries delay new transfers at n = 120?
+Only these machines have steal time, tunnels and no spare voter.
