@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::{
     PACS008, UETR,
-    examples::{PACS028, replace_element},
+    examples::{CAMT056, PACS028, replace_element},
     files::read_file,
     process::{Response, TestConnector},
     support::{TestCluster, wait_until},
@@ -119,6 +119,30 @@ fn a_submit_token_finds_no_payment_by_its_location() {
     }
     let query = PACS028.replace("</TxInf>", &format!("{location}</TxInf>"));
     assert!(connector.post_body("/v1/iso20022", query).expect_text(200).contains("ACSC"));
+}
+
+#[test]
+fn a_submit_token_cancels_no_payment_by_its_location() {
+    let cluster = TestCluster::start();
+    let mut connector = TestConnector::start(&cluster, 0, "--scoped-token-file submit=submit");
+    let queued = "transfer --to 1 --amount 2000000 --currency EUR --mode queued --id Q --json";
+    let settled = "transfer --to 1 --amount 1 --currency EUR --id S --json";
+    let [cancellation, notice] = [(queued, 4), (settled, 0)].map(|(command, exit_code)| {
+        let entry = cluster.run_as(0, command).expect_json(exit_code);
+        let location = format!("{}-{}", entry["height"], entry["position"]);
+        let element = format!("<TxInf><OrgnlClrSysRef>{location}</OrgnlClrSysRef></TxInf>");
+        replace_element(CAMT056, "TxInf", &element)
+    });
+    assert!(connector.post_body("/v1/iso20022", &notice).expect_text(200).contains("ACTC"));
+
+    connector.authorization = format!("Bearer {}", read_file(&cluster, "submit").trim());
+    assert!(connector.post_body("/v1/iso20022", &notice).expect_text(200).contains("ACTC"));
+    // The first has the id of the delivered notice.
+    for message in [cancellation.clone(), cancellation.replace("EXAMPLE-0056", "OTHER")] {
+        connector.post_body("/v1/iso20022", &message).expect_json(403);
+        connector.post_body("/v1/messages", json!({ "xml": message })).expect_json(403);
+    }
+    cluster.run_as(0, "lookup Q").expect_exit(4);
 }
 
 #[test]

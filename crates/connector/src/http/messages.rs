@@ -289,7 +289,10 @@ async fn settle_message(
         };
         let submission = submission.with_refusal(message.is_single_payment());
         submission.confirm_message((configuration, &mut message), &body, prepare).await;
-        if message.selects_only_by_location() && !record.has_scope(Scope::Read) {
+        if message.selects_only_by_location()
+            && !record.has_scope(Scope::Read)
+            && !Box::pin(message.is_repeated_notice(&submission)).await
+        {
             let detail = "naming a payment only by its ClrSysRef needs the scope read; state its \
                           OrgnlUETR, OrgnlTxId or OrgnlEndToEndId too";
             return Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", detail));

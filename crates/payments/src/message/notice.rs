@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use pelham_client::{CertifiedEntry, PayloadResult, Transfer, TransferResult};
 use pelham_iso20022::{
-    Notice, Reason, References, Rejection, Request, Routing, derive_custom_id,
+    Notice, OriginalPayment, Reason, References, Rejection, Request, Routing, derive_custom_id,
     pacs002::{Status, TransactionStatus},
 };
 use pelham_types::{AccountId, AccountStatus, Outcome};
@@ -59,6 +59,11 @@ impl PreparedNotice {
     /// Returns why the notice may not be sent.
     pub fn get_rejection(&self) -> Option<&Rejection> {
         self.notice.payments.as_ref().err()
+    }
+
+    /// Iterates over the payments that the notice names.
+    pub fn iter_subjects(&self) -> impl Iterator<Item = &OriginalPayment> {
+        self.notice.payments.iter().flatten()
     }
 
     /// Returns the status of each cancelled payment, and then that of the notice. It is committed at most

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Ledger, Unavailable,
     booking::{build_booking, extract_references},
-    legacy,
+    find_earlier_result, legacy,
     links::follow_links,
     open_payments::find_latest_entry,
     settlement::build_status,
@@ -35,12 +35,20 @@ pub(super) struct PreparedQuery {
 }
 
 impl PreparedMessage {
-    /// Returns whether a status request or an answer names a payment by nothing but its location. Anybody can
-    /// guess one, so the report would disclose a payment that the caller does not know.
+    /// Returns whether a status request, an answer or a notice names a payment by nothing but its location. Anybody
+    /// can guess one, so the message would disclose or change a payment that the caller does not know.
     pub fn selects_only_by_location(&self) -> bool {
         let subjects = self.queries.iter().map(|item| &item.query.subject);
-        let mut subjects = subjects.chain(self.answers.iter().map(|item| &item.answer.subject));
+        let subjects = subjects.chain(self.answers.iter().map(|item| &item.answer.subject));
+        let mut subjects = subjects.chain(self.notice.iter().flat_map(|x| x.iter_subjects()));
         subjects.any(|x| x.location.is_some() && x.references.iter_ids().next().is_none())
+    }
+
+    /// Returns whether this is a notice that has a certified entry with the same content.
+    pub async fn is_repeated_notice(&self, ledger: &impl Ledger) -> bool {
+        let Some(notice) = &self.notice else { return false };
+        let result = find_earlier_result(ledger, std::slice::from_ref(&notice.transfer)).await;
+        matches!(result, Some(TransferResult::Certified(_)))
     }
 }
 
