@@ -1,6 +1,6 @@
 # A control that waits in a paused connector can still undo a later one
 
-**Found by** a model tester of [the fix for paused connectors](bug-control-after-a-halt-is-superseded.md), which leaves this case open. The first row also showed before it.
+**Found by** a model tester of [the fix for paused connectors](bug-control-after-a-halt-is-superseded.md), which left this case open. The first row also showed before it.
 
 **Steps.** Start a cluster of four, and three connectors of member 0. Through the third, set `{"control": "sign_off"}` at `/v1/controls`.
 
@@ -18,9 +18,15 @@
 
 The payments guide promises that requests are ordered by their arrival at a connector's machine, and that an overtaken one gets 409.
 
-**Cause.** Each request that has waited counts as having arrived at the start of its connector's pause. That is a lower bound, and the change's nonce stores it as the arrival.
-So the order of the pauses decides, and within one pause the order in which the sockets are read.
+**Cause.** Each request that had waited counted as having arrived at the start of its connector's pause. That is a lower bound, and the change's nonce stored it as the arrival.
+So the order of the pauses decided, and within one pause the order in which the sockets were read.
 
-**Proposed fix.** Treat the arrival as an interval. Store its upper bound in the nonce, and compare a delayed request's lower bound with that. The second of two requests whose intervals overlap then gets 409, and no 200 is undone.
+**Fix.** The arrival is an interval. The nonce stores its upper bound, and a delayed request compares its lower bound with that. Of two requests whose intervals overlap, the second to reach the ledger gets 409, so no 200 is undone.
+The cost is a needless 409 for a second change within the second after a pause.
 
-**Test.** None yet.
+**The same mistake elsewhere.** `pelham control --id` bypassed the control's sequence, so any delayed request could undo it. It now makes the change in the sequence first, and then records it under its id.
+
+**Tests.** `a_control_from_a_paused_process_undoes_none_that_may_have_arrived_later` and `command_with_an_id_supersedes_a_delayed_request`.
+
+**What stays open.** A delayed stricter limit or freeze can follow a loosening by the administrators within its 10 minutes. A sequence would stop it, but a freeze would then wait for reads, and a thief with the client key could lengthen the sequence.
+The other remedy is a time for each control in the account's certified state. Neither was tried, because the delayed request only tightens. The second entry of a command with `--id` has no order either, so it can follow a later request if it is delayed itself.

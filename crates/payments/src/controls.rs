@@ -6,8 +6,12 @@
 //!
 //! Requests are ordered by their arrival on the network's clocks, which each change states in its nonce. A
 //! block's time cannot order them, because it trails those clocks by a varying amount, and stops in a halt.
+//!
+//! The arrival of a request that has waited in a paused process is an interval. A change states the end of its
+//! interval, and a request compares that with the start of its own. So of two requests whose order is unknown,
+//! the second to reach the ledger is refused.
 
-use std::{num::NonZeroU64, time::Duration};
+use std::{num::NonZeroU64, ops::RangeInclusive, time::Duration};
 
 use futures_util::future::try_join_all;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
@@ -50,7 +54,7 @@ impl ArrivalTime {
         Transfer { nonce, ..transfer }
     }
 
-    /// Returns whether the request that has made `change` has arrived later.
+    /// Returns whether the request that has made `change` may have arrived later.
     fn precedes_change(self, change: &CertifiedEntry) -> bool {
         let nonce = change.get_entry().instruction.nonce;
         let delay_ms = nonce.map(|nonce| ((nonce.get() >> 32) as u32).wrapping_sub(self.0) as i32);
@@ -80,31 +84,33 @@ impl ChangePosition {
     }
 }
 
-/// Sets the control `instruction` of a request that has arrived at `arrived_at`. It is refused if the
-/// control has been set otherwise while the request was delayed.
+/// Sets the control `instruction` of a request that has arrived within `arrival_interval`. It is refused if it
+/// was delayed, and a request that may have arrived later has set the control otherwise.
 pub async fn set_control(
     ledger: &impl Ledger,
     instruction: Instruction,
-    arrived_at: Instant,
+    arrival_interval: RangeInclusive<Instant>,
 ) -> OperationResult {
     if !is_reversible_control(&instruction) {
         let transfer = Transfer::from_instruction(instruction);
         return OperationResult::Outcome(ledger.submit_transfer(transfer).await);
     }
-    let result = set_reversible_control(ledger, instruction, arrived_at).await;
+    let result = set_reversible_control(ledger, instruction, arrival_interval).await;
     result.unwrap_or_else(OperationResult::from)
 }
 
 async fn set_reversible_control(
     ledger: &impl Ledger,
     instruction: Instruction,
-    arrived_at: Instant,
+    arrival_interval: RangeInclusive<Instant>,
 ) -> Result<OperationResult, Unavailable> {
+    let (arrived_at, read_at) = arrival_interval.into_inner();
     let mut time_ms = ledger.fetch_recent_header().await?.time_ms;
     let arrival_ms = time_ms.saturating_sub(arrived_at.elapsed().as_millis() as u64);
     let mut position = ChangePosition { period: arrival_ms / PERIOD_MS, index: 0 };
     let network_time_ms = ledger.fetch_network_time_ms().await?;
-    let arrival = ArrivalTime::new(network_time_ms, arrived_at.elapsed());
+    let [earliest_arrival, latest_arrival] =
+        [arrived_at, read_at].map(|time| ArrivalTime::new(network_time_ms, time.elapsed()));
     let (transfer, mut later_change) = (Transfer::from_instruction(instruction), None);
     loop {
         let mut entries = find_changes(ledger, &instruction, position).await?;
@@ -118,7 +124,7 @@ async fn set_reversible_control(
                 return Ok(report_later_change(&transfer, entry));
             }
             let expires_at_ms = Some((position.period + 1) * PERIOD_MS - 1);
-            let attempt = arrival.add_nonce(Transfer { expires_at_ms, ..transfer.clone() });
+            let attempt = latest_arrival.add_nonce(Transfer { expires_at_ms, ..transfer.clone() });
             let result =
                 ledger.submit_transfer(attempt.with_id(position.derive_id(&instruction))).await;
             let entry = result.get_entry().ok_or(Unavailable)?.clone();
@@ -130,7 +136,8 @@ async fn set_reversible_control(
         for entry in entries {
             position.index += 1;
             time_ms = time_ms.max(entry.get_header().time_ms);
-            if entry.get_outcome() == Outcome::Recorded && arrival.precedes_change(&entry) {
+            if entry.get_outcome() == Outcome::Recorded && earliest_arrival.precedes_change(&entry)
+            {
                 later_change = Some(entry);
             }
         }
@@ -155,7 +162,7 @@ fn report_later_change(transfer: &Transfer, entry: CertifiedEntry) -> OperationR
         return OperationResult::Outcome(TransferResult::Certified(entry));
     }
     OperationResult::Refusal(format!(
-        "this request had no effect: while it was delayed, a later one set the control at height {}; \
+        "this request had no effect: while it was delayed, another one set the control at height {}; \
          read the account, and send it again if it is still meant",
         entry.get_header().height
     ))

@@ -127,12 +127,14 @@ pub async fn set_control(arguments: ControlArguments) -> anyhow::Result<Exit> {
     let instruction = (request
         .to_instruction(session.get_configuration(), derive_transfer_id(&reference)))
     .map_err(anyhow::Error::msg)?;
-    if action.id.is_none() && action.proposal.file.is_none() && is_reversible_control(&instruction)
-    {
+    let is_new =
+        action.proposal.file.is_none() && action.find_earlier_entry(&session).await?.is_none();
+    // Only a change in the control's sequence stops delayed requests, so `--id` gets a second entry.
+    if is_new && is_reversible_control(&instruction) {
         action.check_options(&session)?;
         let submission = session.create_settler()?.begin_submission();
-        let result = match pelham_payments::set_control(&submission, instruction, started_at).await
-        {
+        let arrival = started_at..=started_at;
+        let result = match pelham_payments::set_control(&submission, instruction, arrival).await {
             OperationResult::Outcome(result @ TransferResult::Certified(_)) => result,
             OperationResult::Refusal(cause) => {
                 return Err(Exit::Rejected.wrap_error(anyhow!(cause)));
@@ -143,11 +145,12 @@ pub async fn set_control(arguments: ControlArguments) -> anyhow::Result<Exit> {
                 return Err(Exit::Unknown.wrap_error(error));
             }
         };
-        let id = result.get_entry().map_or(instruction.id, |entry| entry.get_payment_key().1);
-        let receipt_file = action.receipt.as_deref();
-        return Reporter { session: &session, id, receipt_file }.report_result(&result);
-    }
-    if action.proposal.file.is_none() && action.find_earlier_entry(&session).await?.is_none() {
+        if action.id.is_none() {
+            let id = result.get_entry().map_or(instruction.id, |entry| entry.get_payment_key().1);
+            let receipt_file = action.receipt.as_deref();
+            return Reporter { session: &session, id, receipt_file }.report_result(&result);
+        }
+    } else if is_new {
         let account = session.client.get_account(session.member, ReadOptions::default()).await;
         ensure!(
             !account.map_err(convert_read_error)?.state.is_loosened_by(&instruction),

@@ -15,6 +15,7 @@ use pelham_scheme::{
 };
 use pelham_types::{AccountId, Configuration, OPERATOR, Outcome, TransferId};
 use serde::Deserialize;
+use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::{
@@ -77,7 +78,7 @@ pub(super) async fn set_control(
     State(service): State<Arc<Service>>,
     request: Request,
 ) -> Result<Json<AccountView>, ApiError> {
-    let arrived_at = service.pauses.get_earliest_arrival();
+    let arrival = service.pauses.get_earliest_arrival()..=Instant::now();
     let (body, _permit) = service.admission.read_body(request).await?;
     let request: ControlRequest = parse_json(&body).map_err(ApiError::from_invalid_request)?;
     let member = require_account(service.client.get_member())?;
@@ -88,7 +89,7 @@ pub(super) async fn set_control(
     };
     let instruction = service.check_configuration(build_instruction).await?;
     let submission = service.settler.begin_submission();
-    let outcome = match pelham_payments::set_control(&submission, instruction, arrived_at).await {
+    let outcome = match pelham_payments::set_control(&submission, instruction, arrival).await {
         OperationResult::Outcome(TransferResult::Certified(entry)) => entry.get_outcome(),
         OperationResult::Refusal(cause) => {
             return Err(ApiError::new(StatusCode::CONFLICT, "superseded", cause));

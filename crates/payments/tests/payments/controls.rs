@@ -17,7 +17,8 @@ fn build_sign_off(is_signed_off: bool) -> Instruction {
 
 fn set_sign_off(fixture: &Fixture, is_signed_off: bool, delay: Duration) -> OperationResult {
     fixture.run_session(DEBTOR, async |session| {
-        set_control(session, build_sign_off(is_signed_off), Instant::now() - delay).await
+        let arrived_at = Instant::now() - delay;
+        set_control(session, build_sign_off(is_signed_off), arrived_at..=arrived_at).await
     })
 }
 
@@ -43,7 +44,8 @@ fn a_late_copy_of_an_abandoned_control_has_no_effect_also_across_a_period() {
         advance_time(&fixture, Duration::from_millis(600_000 - 2 * seed));
         fixture.access_chain(|chain| chain.has_faults = true);
         fixture.run_session(DEBTOR, async |session| {
-            let request = set_control(session, build_sign_off(false), Instant::now());
+            let request =
+                set_control(session, build_sign_off(false), Instant::now()..=Instant::now());
             timeout(Duration::from_millis(80), request).await.ok();
         });
         fixture.access_chain(|chain| chain.has_faults = false);
@@ -78,4 +80,23 @@ fn a_delayed_control_applies_only_if_no_other_has_followed_its_arrival() {
     assert!(is_signed_off(&fixture));
     set_sign_off(&fixture, false, 2 * second);
     assert!(!is_signed_off(&fixture));
+}
+
+#[test]
+fn a_control_from_a_paused_process_undoes_none_that_may_have_arrived_later() {
+    for [first_pause_s, second_pause_s] in [[5, 3], [5, 5], [3, 5]] {
+        let fixture = Fixture::with_options(Options::default());
+        advance_time(&fixture, Duration::from_secs(10));
+        let set_after_pause = |is_signed_off, pause_s| {
+            fixture.run_session(DEBTOR, async |session| {
+                let arrival = Instant::now() - Duration::from_secs(pause_s)..=Instant::now();
+                set_control(session, build_sign_off(is_signed_off), arrival).await
+            })
+        };
+        assert!(matches!(set_after_pause(true, first_pause_s), OperationResult::Outcome(_)));
+        assert!(matches!(set_after_pause(false, second_pause_s), OperationResult::Refusal(_)));
+        assert!(is_signed_off(&fixture));
+        set_sign_off(&fixture, false, Duration::ZERO);
+        assert!(!is_signed_off(&fixture));
+    }
 }

@@ -1,5 +1,8 @@
+use pelham_payments::{OperationResult, Settler, set_control};
+use pelham_types::{AccountId, Control, Instruction, TransferId};
+
 use super::*;
-use crate::examples::build_message;
+use crate::{examples::build_message, support::TIMEOUT};
 
 #[test]
 fn limits_tighten_at_once_and_loosen_only_with_the_administrators() {
@@ -55,4 +58,20 @@ fn the_stream_reports_a_low_balance_and_its_end() {
     let items = wait_for_items(&connector, "events=true&direction=incoming", 4);
     assert_eq!(list_fields(&items, "event"), ["control", "balance_low", "-", "balance_restored"]);
     assert_eq!(items[1]["amount"], "998500.00");
+}
+
+#[test]
+fn command_with_an_id_supersedes_a_delayed_request() {
+    let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    let _context = runtime.enter();
+    let arrived_at = tokio::time::Instant::now() - std::time::Duration::from_secs(30);
+    for _ in 0..2 {
+        cluster.run_as(0, "control sign-off --id A").expect_exit(0);
+    }
+    let client = cluster.cluster.create_client(AccountId(0)).unwrap();
+    let submission = Settler::new(client, TIMEOUT).begin_submission();
+    let control = Control::SignOff { is_signed_off: false };
+    let instruction = Instruction::new_control(TransferId::now_v7(), control);
+    let result = runtime.block_on(set_control(&submission, instruction, arrived_at..=arrived_at));
+    assert!(matches!(result, OperationResult::Refusal(_)), "{result:?}");
 }
