@@ -87,10 +87,13 @@ impl BlockedClient {
         client
     }
 
-    fn write_frame(&mut self, kind: u8, flags: u8, stream_id: u32, payload: &[u8]) {
+    fn build_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
         let length = (payload.len() as u32).to_be_bytes();
-        let frame = [&length[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat();
-        self.socket.write_all(&frame).unwrap();
+        [&length[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat()
+    }
+
+    fn write_frame(&mut self, kind: u8, flags: u8, stream_id: u32, payload: &[u8]) {
+        self.socket.write_all(&Self::build_frame(kind, flags, stream_id, payload)).unwrap();
     }
 
     fn send_request(&mut self, connector: &TestConnector, path: &str) {
@@ -150,6 +153,27 @@ fn unread_http2_responses_hold_their_permits_until_their_streams_are_reset() {
     connector.get_path("/v1/blocks/1").expect_json(200);
     assert_eq!(read_gauge(&connector, "open_streams"), 0);
     client.send_request(&connector, "/v1/network");
+    client.wait_for_frames(BlockedClient::HEADERS, 1);
+}
+
+#[test]
+fn cancelled_http2_requests_leave_their_connection_open() {
+    let cluster = TestCluster::create();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let mut client = BlockedClient::connect(&connector);
+    // One write lets the connector read all resets before it accepts a request.
+    let get_root = [0x82, 0x86, 0x84];
+    let cancel_code = [0, 0, 0, 8];
+    let build_frames = |stream_id| {
+        let headers = BlockedClient::build_frame(BlockedClient::HEADERS, 5, stream_id, &get_root);
+        [headers, BlockedClient::build_frame(BlockedClient::RST_STREAM, 0, stream_id, &cancel_code)]
+    };
+    client
+        .socket
+        .write_all(&Vec::from_iter((1..1000).step_by(2).flat_map(build_frames)).concat())
+        .unwrap();
+    client.next_stream_id = 1001;
+    client.send_request(&connector, "/metrics");
     client.wait_for_frames(BlockedClient::HEADERS, 1);
 }
 

@@ -325,6 +325,8 @@ async fn serve_http(
         let connection = http2::Builder::new(StreamExecutor::new(placement))
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            // A caller may cancel all requests that a pause or an overload has left unread.
+            .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
             // What is in this buffer holds no permit.
             .max_send_buf_size(CHUNK_BYTES)
