@@ -75,19 +75,28 @@ impl Configuration {
         previous: &Self,
         encryption_keys: &EncryptionKeys,
     ) -> Result<(), OperationError> {
-        let known_keys = BTreeSet::from_iter(previous.iter_keys().map(|(_, record)| record.key));
-        let keys = self.iter_keys().map(|(_, record)| record.key);
-        let added_keys = BTreeSet::from_iter(keys.filter(|key| !known_keys.contains(key)));
-        for (&key, &encryption_key) in encryption_keys {
-            if !added_keys.contains(&key) {
-                return Err(OperationError::UnrelatedEncryptionKey(key));
-            }
-            VerifyingKey::new(&encryption_key)
-                .or(Err(OperationError::InvalidKey(encryption_key)))?;
-            self.encryption_keys.insert(key, encryption_key);
-        }
+        let [old_keys, new_keys] = [previous, self].map(|configuration| {
+            let keys = configuration.iter_keys().map(|(_, record)| record.key);
+            BTreeSet::from_iter(keys.filter(|key| encryption_keys.contains_key(key)))
+        });
+        check_encryption_keys(encryption_keys, |x| new_keys.contains(x) && !old_keys.contains(x))?;
+        self.encryption_keys.extend(encryption_keys);
         Ok(())
     }
+}
+
+/// Fails unless each of `encryption_keys` is valid, and is for a key that `is_added` accepts.
+pub(crate) fn check_encryption_keys(
+    encryption_keys: &EncryptionKeys,
+    is_added: impl Fn(&PublicKey) -> bool,
+) -> Result<(), OperationError> {
+    for (key, encryption_key) in encryption_keys {
+        if !is_added(key) {
+            return Err(OperationError::UnrelatedEncryptionKey(*key));
+        }
+        VerifyingKey::new(encryption_key).or(Err(OperationError::InvalidKey(*encryption_key)))?;
+    }
+    Ok(())
 }
 
 /// Decodes the operation in [`Operation::WithEncryptionKeys`], which therefore cannot nest.

@@ -10,6 +10,7 @@ use super::{Account, AccountStatus, Configuration, KeyRecord};
 use crate::{
     AccountId, Administrators, BlockId, BlockVersion, CommitteeError, GenesisError, Height,
     IdElements, MAX_ACCOUNTS, MAX_OPERATOR_KEYS, MemberIdentity, Operation, RuleActivationError,
+    encryption_keys::check_encryption_keys,
     genesis::{check_currencies, check_operators, check_range, check_timing},
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
@@ -110,18 +111,10 @@ impl Configuration {
         operation: &Operation,
         context: &OperationContext,
     ) -> Result<Self> {
+        self.check_member_operation(operation, context)?;
         let mut next = Self { height: context.height, ..self.clone() };
-        match operation {
-            Operation::RotateKey { key, possession } => {
-                if next.get_open_account(context.debtor)?.keys.0.len() >= MAX_SELF_ROTATED_KEYS {
-                    return Err(OperationError::TooManyRotations);
-                }
-                let message = Operation::hash_possession(&context.network_id, context.debtor);
-                if !VerifyingKey::new(key).is_ok_and(|key| key.verify(&message, possession)) {
-                    return Err(OperationError::InvalidPossession);
-                }
-                next.replace_key(context.debtor, Some(*key))?;
-            }
+        match operation.get_base() {
+            Operation::RotateKey { key, .. } => next.replace_key(context.debtor, Some(*key))?,
             Operation::ReplaceKey { member, key } => next.replace_key(*member, *key)?,
             Operation::AddMember { identity, key } => _ = next.add_member(identity, *key)?,
             Operation::AddRegisteredMember { identity, key, id_element } => {
@@ -134,11 +127,7 @@ impl Configuration {
             }
             &Operation::RegisterIdElements(id_elements) => {
                 let account = next.get_open_account(context.debtor)?;
-                let merged = account.id_elements.merge_missing(id_elements);
-                // A member must not be able to produce configurations without a limit.
-                if std::mem::replace(&mut account.id_elements, merged) == merged {
-                    return Err(OperationError::AlreadyRegistered(context.debtor));
-                }
+                account.id_elements = account.id_elements.merge_missing(id_elements);
             }
             Operation::RenameMember { member, identity } => {
                 next.rename_member(*member, identity)?
@@ -225,17 +214,14 @@ impl Configuration {
                 )?;
                 next.rule_version = activation.rule_version;
             }
-            &Operation::Extension { code, .. } => {
-                return Err(OperationError::UnknownOperation(code));
-            }
+            Operation::Extension { .. } => {}
             &Operation::SetTiming(timing) => {
                 check_timing(timing)?;
                 next.timing = Some(timing);
             }
             Operation::ResetLedgerTime => {}
-            Operation::WithEncryptionKeys { operation, encryption_keys } => {
-                next = self.apply_operation(operation, context)?;
-                next.add_encryption_keys(self, encryption_keys)?;
+            nested @ Operation::WithEncryptionKeys { .. } => {
+                next = self.apply_operation(nested, context)?;
             }
             Operation::AddMembers(members) => next.add_members(members)?,
             Operation::SetAdministrators { member, administrators } => {
@@ -251,6 +237,9 @@ impl Configuration {
                 next.change_directory(added, removed)?
             }
         }
+        if let Operation::WithEncryptionKeys { encryption_keys, .. } = operation {
+            next.add_encryption_keys(self, encryption_keys)?;
+        }
         let max_count = match context.block_version >= BlockVersion::V4 {
             true => MAX_ACCOUNTS as u64,
             false => MAX_LEGACY_ACCOUNTS,
@@ -260,6 +249,41 @@ impl Configuration {
             next.check_size(operation)?;
         }
         Ok(next)
+    }
+
+    /// Fails if `operation` is of a kind that any member may send, and is invalid. Its weight does not cover a
+    /// copy of the configuration, so only a valid one may cause that, and each member has a limited number.
+    fn check_member_operation(&self, operation: &Operation, context: &OperationContext) -> Result {
+        let account = (self.get_account(context.debtor))
+            .filter(|account| account.status != AccountStatus::Removed)
+            .ok_or(OperationError::UnknownMember(context.debtor));
+        let added_key = match operation.get_base() {
+            Operation::RotateKey { key, possession } => {
+                if account?.keys.0.len() >= MAX_SELF_ROTATED_KEYS {
+                    return Err(OperationError::TooManyRotations);
+                }
+                let message = Operation::hash_possession(&context.network_id, context.debtor);
+                if !VerifyingKey::new(key).is_ok_and(|key| key.verify(&message, possession)) {
+                    return Err(OperationError::InvalidPossession);
+                }
+                Some(self.create_key_record(*key)?.key)
+            }
+            &Operation::RegisterIdElements(id_elements) => {
+                let registered = account?.id_elements;
+                if registered.merge_missing(id_elements) == registered {
+                    return Err(OperationError::AlreadyRegistered(context.debtor));
+                }
+                None
+            }
+            &Operation::Extension { code, .. } => {
+                return Err(OperationError::UnknownOperation(code));
+            }
+            _ => return Ok(()),
+        };
+        let Operation::WithEncryptionKeys { encryption_keys, .. } = operation else {
+            return Ok(());
+        };
+        check_encryption_keys(encryption_keys, |key| Some(*key) == added_key)
     }
 
     /// Fails if `operation`, whose result this is, has passed the limit for its kind.

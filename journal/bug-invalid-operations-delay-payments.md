@@ -1,0 +1,13 @@
+# Invalid key rotations delayed every bank's payments
+
+**Found by** a model tester.
+
+**How it showed.** With 15,000 accounts, 16 members sent about 30 invalid rotations a second. An honest bank's payments took up to 5.5 s instead of 0.1 s.
+
+**Cause.** An operation weighs as much as 273 transfers, but each copied the configuration before any check. One with an encryption key copied it twice, encoded it and sorted all keys.
+
+**Fix.** `check_member_operation` makes the checks of every operation that a member may send before the copy. A valid one copies and encodes the configuration once. No outcome changes.
+
+**Test.** `invalid_operation_of_a_member_does_not_copy_the_configuration` counts allocations.
+
+**What stays open.** A member's 127 valid rotations each still cost a copy, once in its life. So does each rotation that is refused only because the configuration has reached 6.5 MiB.
