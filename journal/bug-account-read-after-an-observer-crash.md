@@ -1,6 +1,6 @@
 # A killed observer refuses account reads until it reaches a validator
 
-**Found by** a model tester of [the fix for restarts](bug-account-read-after-a-restart.md), which covers only a clean stop. It is open.
+**Found by** a model tester of [the fix for restarts](bug-account-read-after-a-restart.md), which covers only a clean stop.
 
 **How it shows.** The manual says that a command with `--observer` works while no validator does.
 
@@ -11,9 +11,10 @@
 
 It showed in 4 of 4 kills, and after none of three stops with SIGTERM. No answer is wrong. The step back from height 303 to the checkpoint is documented.
 
-**Cause.** The follower submits `ExecutionTask::Block` and then its `ExecutionTask::Certificate`, and the executor starts a periodic checkpoint at the end of the former. So that checkpoint has the state of height 128, but the certified height 127.
-`Store::get_account` uses the opened accounts only if their height is the certified one. The earlier fix names that case as an exception, but it is the normal case after a crash.
+**Cause.** The follower submitted `ExecutionTask::Block` and then its `ExecutionTask::Certificate`, and the executor starts a periodic checkpoint at the end of the former. So that checkpoint has the state of height 128, but the certified height 127.
+`Store::get_account` uses the opened accounts only if their height is the certified one. The earlier fix names that case as an exception, but it was the normal case after a crash.
 
-**Proposed fix.** An observer already has the certificate, so let it reach the executor before the checkpoint starts. Or start a due checkpoint only after `handle_certificate` has certified the executed height, which also covers a block without a certificate of its own.
+**Fix.** The follower submits the certificate before its block. The executor keeps an early certificate, and records it before it starts a checkpoint.
+Delaying checkpoints until a certificate was rejected, because it changes every validator's checkpoints. So a checkpoint at a block without a certificate of its own still gives the refusal.
 
-**Test.** None yet. Follow a `TestChain` past one periodic checkpoint in the follower's order of tasks, reopen the store without a final checkpoint, and expect `get_account` to return a proof.
+**Test.** `store_proves_accounts_after_a_crash` in the follower.

@@ -90,9 +90,9 @@ impl<'a> Follower<'a> {
             let append_batch = |batch| self.batch_writer.append_batch(&mut self.log, batch, &[]);
             let batches = Vec::from_iter(batches.into_iter().map(append_batch));
             stored_batches.extend(batches.iter().cloned());
-            tasks.push(ExecutionTask::Block { block, batches, replay_position });
             let certified = certificate.map(|certificate| CertifiedHeader { header, certificate });
-            tasks.extend(certified.map(ExecutionTask::Certificate));
+            let block_task = ExecutionTask::Block { block, batches, replay_position };
+            tasks.extend(order_tasks(block_task, certified));
             self.submitted_height = header.height;
         }
         if tasks.is_empty() {
@@ -103,6 +103,14 @@ impl<'a> Follower<'a> {
         tasks.into_iter().for_each(|task| self.execution.submit_task(task));
         Ok(true)
     }
+}
+
+/// The certificate comes first, so that a checkpoint after the block has a certified state to serve.
+fn order_tasks(
+    block_task: ExecutionTask,
+    certified: Option<CertifiedHeader>,
+) -> impl Iterator<Item = ExecutionTask> {
+    certified.map(ExecutionTask::Certificate).into_iter().chain([block_task])
 }
 
 fn has_valid_signatures(network: &Network, block: &BackfillBlock) -> bool {
@@ -140,10 +148,35 @@ impl Download for EpochDownload<'_, '_> {
 
 #[cfg(test)]
 mod tests {
-    use pelham_execution::testing::TestChain;
-    use pelham_types::AccountId;
+    use pelham_execution::{
+        StoreConfig,
+        testing::{TestChain, TestValidator},
+    };
+    use pelham_storage::DiskFileSystem;
+    use pelham_types::{AccountId, ValidatorIndex};
 
     use super::*;
+
+    #[test]
+    fn store_proves_accounts_after_a_crash() {
+        let (mut chain, directory) = (TestChain::new(4, 0), tempfile::tempdir().unwrap());
+        let disk = Arc::new(DiskFileSystem::open(directory.path()).unwrap());
+        chain.add_random_blocks(25);
+        let open_store = || {
+            let config = StoreConfig { checkpoint_block_count: 10, ..StoreConfig::default() };
+            TestValidator::open(disk.clone(), chain.network.clone(), ValidatorIndex(0), config)
+                .unwrap()
+        };
+        let mut observer = open_store();
+        for block in (1..=25).map(|height| chain.get_block(height)) {
+            let block_task = observer.log_block(block, false).unwrap();
+            for task in order_tasks(block_task, Some(chain.certify_header(block.header))) {
+                observer.run_task(task).unwrap();
+            }
+        }
+        drop(observer);
+        assert!(open_store().store.get_account(AccountId(1)).unwrap().is_some());
+    }
 
     #[test]
     fn certified_block_with_a_forged_bundle_is_detected() {
