@@ -1,6 +1,6 @@
 # A repeated `key rotate --key` reports an applied rotation as refused
 
-**Found by** a model tester of [the fix that added the option](bug-routine-rotation-ends-open-payments.md). It is open, and changes nothing on the ledger.
+**Found by** a model tester of [the fix that added the option](bug-routine-rotation-ends-open-payments.md). It changed nothing on the ledger.
 
 **How it shows.**
 
@@ -10,8 +10,9 @@
 It exits with 2: `the ledger would reject this change: the key KEY is in use or revoked; generate a new one`. The key is in fact the current one, and pays. It showed in 4 of 4 repeats.
 A retired or revoked key rightly gets the same text, so the caller cannot tell a success from a refusal, and is told to rotate again.
 
-**Cause.** `rotate_key` finds an earlier entry only by `--id`. Otherwise it builds a rotation from the current key to itself, which the check before the submission refuses.
+**Cause.** `rotate_key` found an earlier entry only by `--id`. Otherwise it built a rotation from the current key to itself, which the check before the submission refuses.
 
-**Proposed fix.** If `--key` is the session's current key, make it the file's current key, say that it is installed, and exit with 0. Until then, pass the same `--id` to each attempt.
+**Fix.** If `--key` is the only key of the file that the ledger accepts, with its encryption key, the command makes it the file's current key and reports `applied` with that key's height. It first waits for the key leases, as the rotation does.
+`--signing-key` with an installed key is still refused, because its caller expects a new key.
 
-**Test.** None yet. `rotation_to_a_generated_key_keeps_open_payments_and_the_connector_of_another_machine` repeats the command only with `--id`.
+**Test.** `repeated_rotation_to_a_generated_key_succeeds_until_that_key_is_replaced`.

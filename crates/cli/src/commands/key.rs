@@ -7,7 +7,7 @@ use pelham_ceremony::KeyArguments;
 use pelham_config::{ClientConfig, load_secret, save_secret};
 use pelham_crypto::signature::PublicKey;
 use pelham_signer::{KeyLocation, Signer, TokenError};
-use pelham_types::{ClientKey, ClientKeys, OPERATOR, Operation, PublicKeyPair};
+use pelham_types::{ClientKey, ClientKeys, Height, OPERATOR, Operation, PublicKeyPair};
 use serde::Serialize;
 
 use crate::{
@@ -100,14 +100,29 @@ async fn rotate_key(
         }
         None => file.add_new_key(key, Some(old_key))?,
     };
-    let operation = build_rotation(&session, old_key, &new_key).await?;
-    let exit = arguments.run_operation(&session, operation).await?;
-    if exit == Exit::Success && arguments.proposal.file.is_none() {
+    let installed_height = generated_key.and_then(|pair| find_installed_height(&session, pair));
+    let exit = match installed_height {
+        Some(height) => arguments.report_installed_key(&session, height).await?,
+        None => {
+            let operation = build_rotation(&session, old_key, &new_key).await?;
+            arguments.run_operation(&session, operation).await?
+        }
+    };
+    if installed_height.is_some() || (exit == Exit::Success && arguments.proposal.file.is_none()) {
         let mut keys = session.keys.clone();
         keys.rotate(new_key);
         save_secret(&file.path, &keys).map_err(|error| Exit::Unknown.wrap_error(error))?;
     }
     Ok(exit)
+}
+
+/// Returns the height at which `pair` was added, if the ledger accepts it and no other key of the key file.
+fn find_installed_height(session: &Session, pair: PublicKeyPair) -> Option<Height> {
+    let configuration = session.get_configuration();
+    let keys = session.keys.iter().map(ClientKey::get_public_key);
+    let current_keys = keys.filter(|key| configuration.is_current_key(session.member, key));
+    let is_installed = current_keys.map(|key| configuration.get_public_pair(key)).eq([pair]);
+    Some(configuration.find_key(&pair.key).filter(|_| is_installed)?.1.added_height)
 }
 
 async fn build_rotation(

@@ -90,6 +90,12 @@ struct ChangeReport {
     description: String,
 }
 
+#[derive(Serialize)]
+struct InstalledKey {
+    outcome: &'static str,
+    height: Height,
+}
+
 /// Returns `text` if it is a valid transfer id. Approvers see it as it was written.
 pub fn check_reference(text: &str) -> anyhow::Result<String> {
     Ok(parse_transfer_id(text).map(|_| text.into())?)
@@ -182,6 +188,21 @@ impl OperatorArguments {
             description,
         })?;
         Ok(Exit::from_success(is_repeat && entry.get_outcome() == Outcome::Applied))
+    }
+
+    /// Reports that an earlier rotation, whose id is unknown, has installed the requested key at `height`.
+    pub async fn report_installed_key(
+        &self,
+        session: &Session,
+        height: Height,
+    ) -> anyhow::Result<Exit> {
+        ensure!(
+            self.receipt.is_none(),
+            "the key is installed since height {height}; --receipt needs the --id of that rotation"
+        );
+        wait_for_key_leases(session).await;
+        session.output.print_value(&InstalledKey { outcome: "applied", height })?;
+        Ok(Exit::Success)
     }
 
     /// Applies `operation` without a report, for a command that goes on to a second operation.
@@ -428,6 +449,12 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
         return Ok(());
     }
     let Action::Change(operation) = &proposed.action else { return Ok(()) };
+    let size_bytes = pelham_types::wire::to_bytes(operation).len();
+    ensure!(
+        size_bytes <= Operation::MAX_BYTES || !proposed.split_parts().is_empty(),
+        "the change has {size_bytes} bytes, and the limit is {}; split it into several changes",
+        Operation::MAX_BYTES
+    );
     addresses::check_addresses(session, operation)?;
     let balances = client.get_balances(None, options).await.map_err(convert_read_error)?;
     let mut has_open_payments = false;
@@ -457,6 +484,12 @@ async fn check_action(session: &Session, proposed: &ProposedAction) -> anyhow::R
          use `member replace-key`, which also revokes the old key, or first `supervisor clear`"
     );
     Ok(())
+}
+
+impl fmt::Display for InstalledKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: the key is installed since height {}", self.outcome, self.height)
+    }
 }
 
 impl fmt::Display for ChangeReport {

@@ -145,6 +145,19 @@ fn rotation_to_a_generated_key_keeps_open_payments_and_the_connector_of_another_
 }
 
 #[test]
+fn repeated_rotation_to_a_generated_key_succeeds_until_that_key_is_replaced() {
+    let test = TestCluster::start();
+    for member in [0, OPERATOR] {
+        let key = test.run_as(member, "key generate").expect_exit(0).stdout;
+        let rotate_key = || test.run_as(member, &format!("key rotate --json --key {key}"));
+        let [first, second] = [(); 2].map(|()| rotate_key().expect_json(0));
+        assert_eq!([&second["outcome"], &second["height"]], [&first["outcome"], &first["height"]]);
+        test.run_as(member, "key rotate").expect_exit(0);
+        rotate_key().expect_error(2, "is in use or revoked");
+    }
+}
+
+#[test]
 fn a_client_that_missed_its_rotation_finds_the_new_key() {
     let (test, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
     let _context = runtime.enter();

@@ -215,3 +215,16 @@ fn a_wrong_clock_does_not_change_which_member_is_paid() {
     }
     wait_for_position(&cluster, 2, ["1000251.00", "0.00"]);
 }
+
+#[test]
+fn change_above_the_size_limit_is_refused_with_that_limit() {
+    let cluster = TestCluster::start();
+    let rows = (0..4000).map(|index| format!("USABA/{index:09},Savings Bank {index},1\n"));
+    let directory = format!("identifier,name,member\n{}", String::from_iter(rows));
+    write_files(&cluster, &[("directory.csv", &directory)]);
+    for option in ["", "--proposal proposal.json"] {
+        let result =
+            cluster.run_as(OPERATOR, &format!("directory change --add directory.csv {option}"));
+        result.expect_error(2, "the limit is 131072");
+    }
+}
