@@ -36,6 +36,11 @@ impl ClientKeys {
         &self.current
     }
 
+    /// Returns the keys that [`Self::rotate`] has replaced, oldest first.
+    pub fn get_retired(&self) -> &[ClientKey] {
+        &self.retired
+    }
+
     /// Returns the keys of [`Self::add_pending`], oldest first. The ledger may list one by now.
     pub fn get_pending(&self) -> &[ClientKey] {
         &self.pending

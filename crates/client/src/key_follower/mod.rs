@@ -2,7 +2,8 @@
 //!
 //! A revoked key cannot read the certificate of its revocation. So a key counts as unusable if a
 //! certified configuration lists it as revoked, or if f + k + 1 validators, and at least n - q + 1,
-//! refuse it in one probe. Silence and failed connections decide nothing.
+//! refuse it in one probe. Silence and failed connections decide nothing. A retired key is also
+//! unusable if it cannot sign, because it may have been deleted from its token.
 
 mod committee;
 
@@ -112,8 +113,16 @@ impl KeyFollower {
                 return SearchResult::Successor(keys.into());
             }
             let earlier_refusers = used_key_refusers;
+            let retired_keys =
+                &Vec::from_iter(keys.get_retired().iter().map(ClientKey::get_public_key));
             let probe_key = |key: ClientKey| async move {
                 let is_used = key.get_public_key() == used_key;
+                if !is_used
+                    && retired_keys.contains(&key.get_public_key())
+                    && Signer::new(&key).check_availability().await.is_err()
+                {
+                    return (key, ProbeResult::Refused(MemberSet::default()));
+                }
                 let awaited = if is_used { MemberSet::default() } else { earlier_refusers };
                 let probe = self.probe_key(&key, is_used, awaited);
                 let result = timeout(PROBE_TIMEOUT, probe).await;
