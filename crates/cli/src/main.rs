@@ -34,6 +34,7 @@ fn main() {
         output::print_note(format_args!("error: {error:#}"));
         exit::Exit::from_error(&error)
     });
+    pelham_signer::finalize_libraries();
     // Each command flushes its own output. A flush here would wait for a writer that a full pipe blocks.
     // The exit handlers of a PKCS#11 library would free what its running calls still use.
     pelham_runtime::exit_process(exit as i32)

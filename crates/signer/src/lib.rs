@@ -8,7 +8,7 @@
 //! | `worker` | the threads that call the library, so that no caller waits without a timeout |
 //!
 //! Those threads may be inside the library at any time, so a program that has used a token should
-//! end without running the library's exit handlers.
+//! call [`finalize_libraries`], and then end without running the library's exit handlers.
 
 #![forbid(unsafe_code)]
 
@@ -19,6 +19,11 @@ mod worker;
 
 use std::{str::FromStr, sync::Arc};
 
+use cryptoki::{
+    context::Function,
+    error::{Error, RvError},
+};
+pub use module::finalize_libraries;
 use pelham_crypto::{
     Digest,
     signature::{PublicKey, Signature, SigningKey, VerifyingKey},
@@ -177,11 +182,18 @@ impl FromStr for KeyLocation {
     }
 }
 
-impl From<cryptoki::error::Error> for TokenError {
-    fn from(error: cryptoki::error::Error) -> Self {
+impl TokenError {
+    /// Returns whether the token has refused a session because it grants no more.
+    fn is_session_limit(&self) -> bool {
+        *self == Error::Pkcs11(RvError::SessionCount, Function::OpenSession).into()
+    }
+}
+
+impl From<Error> for TokenError {
+    fn from(error: Error) -> Self {
         Self(match error {
             // The other format quotes whole paragraphs of the specification.
-            cryptoki::error::Error::Pkcs11(code, function) => format!("C_{function:?}: {code:?}"),
+            Error::Pkcs11(code, function) => format!("C_{function:?}: {code:?}"),
             error => error.to_string(),
         })
     }

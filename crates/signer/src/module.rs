@@ -1,9 +1,11 @@
 //! A vendor's library, which a process initializes only once, and its sessions.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
+    mem,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, mpsc},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -24,6 +26,8 @@ use crate::{TokenError, TokenUri};
 const RESET_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait of a reset for the calls in progress.
 const RESET_TIMEOUT: Duration = Duration::from_millis(100);
+/// The longest wait of an exit for the calls in progress and for `C_Finalize`.
+const FINALIZE_TIMEOUT: Duration = Duration::from_secs(1);
 
 static MODULES: Mutex<BTreeMap<PathBuf, Arc<Module>>> = Mutex::new(BTreeMap::new());
 
@@ -31,10 +35,13 @@ pub(crate) struct Module {
     context: Pkcs11,
     /// Each call holds a read lock, and a reset the write lock.
     state: RwLock<ModuleState>,
-    /// The hashes of each token's serial number with a PIN that it has refused. Each login holds
-    /// the lock, so a wrong PIN uses up one attempt, however many threads there are.
-    refused_pins: Mutex<BTreeSet<Digest>>,
+    /// Each login holds the lock, so a wrong PIN uses up one attempt, however many threads there are.
+    login_results: Mutex<LoginResults>,
 }
+
+/// The known result of each PIN, by the hash of a token's serial number with that PIN.
+#[derive(Default)]
+struct LoginResults(BTreeMap<Digest, Result<(), TokenError>>);
 
 struct ModuleState {
     /// A reset invalidates all earlier sessions, whose handles may then be reused.
@@ -64,7 +71,7 @@ impl Module {
         let context = Pkcs11::new(&path)?;
         let may_reset = initialize_library(&context)?;
         let state = ModuleState { reset_count: 0, reset_at: Instant::now(), may_reset }.into();
-        let module = Arc::new(Self { context, state, refused_pins: Mutex::default() });
+        let module = Arc::new(Self { context, state, login_results: Mutex::default() });
         Ok(modules.entry(path).or_insert(module).clone())
     }
 
@@ -81,6 +88,13 @@ impl Module {
             (state.reset_count, state.reset_at) = (state.reset_count + 1, Instant::now());
             tracing::debug!("reset the PKCS#11 library, which closes all sessions");
         }
+    }
+
+    /// Waits until a reset is due and makes it, to free the sessions of this process's other keys.
+    pub fn reclaim_sessions(&self) {
+        let elapsed = self.state.read().reset_at.elapsed();
+        thread::sleep(RESET_INTERVAL.saturating_sub(elapsed));
+        self.reset_library();
     }
 
     pub fn open_session(
@@ -148,16 +162,76 @@ impl Module {
                 "one more wrong PIN locks the token; log in with the vendor's tool",
             );
         }
-        let mut refused_pins = self.refused_pins.lock();
-        if !refused_pins.contains(&pin_hash) {
-            match session.login(UserType::User, pin.map(AuthPin::from).as_ref()) {
-                Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
-                Err(Error::Pkcs11(RvError::PinIncorrect, _)) => _ = refused_pins.insert(pin_hash),
-                Err(error) => return Err(error.into()),
-            }
-        }
-        build_error("the PIN is incorrect")
+        let log_in = || session.login(UserType::User, pin.map(AuthPin::from).as_ref());
+        self.login_results.lock().try_pin(pin_hash, log_in)
     }
+}
+
+impl LoginResults {
+    /// Calls `log_in`, unless the token may have counted an earlier call with `pin_hash` as a wrong PIN.
+    /// Some tokens refuse one with any code, so only a PIN that has worked is tried again after such a code.
+    fn try_pin(
+        &mut self,
+        pin_hash: Digest,
+        log_in: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), TokenError> {
+        let has_worked = self.0.get(&pin_hash).cloned().transpose()?.is_some();
+        let result = match log_in() {
+            Ok(()) => Ok(()),
+            Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
+            Err(Error::Pkcs11(RvError::PinIncorrect, _)) => {
+                Err(TokenError("the PIN is incorrect".into()))
+            }
+            Err(error) if has_worked || precedes_pin_check(&error) => return Err(error.into()),
+            Err(error) => Err(TokenError(format!(
+                "{}; the PIN may be incorrect, so this process does not try it again",
+                TokenError::from(error).0
+            ))),
+        };
+        self.0.insert(pin_hash, result.clone());
+        result
+    }
+}
+
+/// Returns whether a login that fails with `error` has used up no attempt.
+fn precedes_pin_check(error: &Error) -> bool {
+    use RvError::{
+        CryptokiNotInitialized, DeviceRemoved, FunctionCanceled, PinLocked, SessionClosed,
+        SessionHandleInvalid, TokenNotPresent,
+    };
+    matches!(
+        error,
+        Error::Pkcs11(
+            CryptokiNotInitialized
+                | DeviceRemoved
+                | FunctionCanceled
+                | PinLocked
+                | SessionClosed
+                | SessionHandleInvalid
+                | TokenNotPresent,
+            _
+        )
+    )
+}
+
+/// Closes all sessions before the process exits, because a token may keep them until its own timeout.
+/// It returns within a second, and each later call into a token blocks.
+pub fn finalize_libraries() {
+    if MODULES.try_lock().is_some_and(|modules| modules.is_empty()) {
+        return;
+    }
+    let (sender, receiver) = mpsc::channel::<()>();
+    _ = thread::Builder::new().name("pkcs11".into()).spawn(move || {
+        for module in MODULES.lock().values() {
+            let state = module.state.write();
+            if state.may_reset {
+                _ = module.context.clone().finalize();
+            }
+            mem::forget(state);
+        }
+        drop(sender);
+    });
+    _ = receiver.recv_timeout(FINALIZE_TIMEOUT);
 }
 
 impl TokenSession {
@@ -186,5 +260,39 @@ fn initialize_library(context: &Pkcs11) -> Result<bool, Error> {
     match context.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
         Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => Ok(false),
         result => result.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cryptoki::context::Function;
+
+    use super::*;
+
+    #[test]
+    fn pin_is_tried_again_only_if_it_has_worked_or_was_not_checked() {
+        use RvError::{
+            DeviceError, DeviceRemoved, GeneralError, PinIncorrect, UserAlreadyLoggedIn,
+        };
+        for (codes, is_tried_again) in [
+            (&[Some(GeneralError)][..], false),
+            (&[Some(DeviceError)], false),
+            (&[Some(UserAlreadyLoggedIn), Some(GeneralError)], false),
+            (&[None, Some(PinIncorrect)], false),
+            (&[Some(DeviceRemoved)], true),
+            (&[None, Some(GeneralError), Some(DeviceError)], true),
+        ] {
+            let mut results = LoginResults::default();
+            for code in codes {
+                let error = code.map(|code| Error::Pkcs11(code, Function::Login));
+                _ = results.try_pin(Digest::ZERO, || error.map_or(Ok(()), Err));
+            }
+            assert_eq!(
+                results.try_pin(Digest::ZERO, || Ok(())).is_ok(),
+                is_tried_again,
+                "{codes:?}"
+            );
+            assert_eq!(results.try_pin(Digest([1; 32]), || Ok(())), Ok(()));
+        }
     }
 }

@@ -30,7 +30,7 @@ pub(crate) struct OpenKey {
 }
 
 impl OpenKey {
-    /// After a failure, resets the library for the next call.
+    /// After a failure, resets the library for the next call. A lack of sessions is no reason for that.
     pub fn open(uri: &TokenUri, public_key: &PublicKey) -> Result<Self, TokenError> {
         let module = Module::get_shared(uri)?;
         let open_key = || {
@@ -42,7 +42,11 @@ impl OpenKey {
             })?;
             Ok(Self { session, handle })
         };
-        open_key().inspect_err(|_| module.reset_library())
+        open_key().inspect_err(|error: &TokenError| {
+            if !error.is_session_limit() {
+                module.reset_library();
+            }
+        })
     }
 
     pub fn sign_message(&self, message: &[u8]) -> Result<Signature, TokenError> {
@@ -58,7 +62,13 @@ pub(crate) fn get_probe_digest() -> Digest {
 /// Returns the public key of the key pair that `uri` selects. If there is none, it generates one
 /// whose private key cannot leave the token.
 pub(crate) fn find_or_generate_key(uri: &TokenUri) -> Result<PublicKey, TokenError> {
-    Module::get_shared(uri)?.open_session(uri, true)?.run_call(|session| {
+    let module = Module::get_shared(uri)?;
+    let mut session = module.open_session(uri, true);
+    if session.as_ref().is_err_and(TokenError::is_session_limit) {
+        module.reclaim_sessions();
+        session = module.open_session(uri, true);
+    }
+    session?.run_call(|session| {
         let public_handle = find_object(session, uri, ObjectClass::PUBLIC_KEY)?;
         let (public_handle, private_handle) =
             match (public_handle, find_object(session, uri, ObjectClass::PRIVATE_KEY)?) {

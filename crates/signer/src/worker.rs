@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
         mpsc::{self, Receiver, SyncSender},
     },
     thread,
@@ -15,10 +16,12 @@ use parking_lot::Mutex;
 use pelham_crypto::signature::{PublicKey, Signature};
 use tokio::sync::oneshot;
 
-use crate::{TokenError, TokenUri, object::OpenKey};
+use crate::{TokenError, TokenUri, module::Module, object::OpenKey};
 
 /// The number of threads, each with one session. They overlap the round trips to a remote token.
 const SESSION_COUNT: usize = 8;
+/// The time for which a worker takes no request after the token has refused it a session.
+const SESSION_RETRY_DELAY: Duration = Duration::from_secs(10);
 const MAX_QUEUED_REQUESTS: usize = 4096;
 /// The longest wait for a signature, in the queue and in the token together.
 const SIGNATURE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,6 +43,26 @@ struct Request {
     /// The time after which nobody waits for the result.
     deadline: Instant,
     send_result: Box<dyn FnOnce(SignResult) + Send>,
+}
+
+struct RequestQueue {
+    sender: SyncSender<Request>,
+    receiver: Mutex<Receiver<Request>>,
+    /// The workers that take requests. Those that have a session are among them.
+    active_count: AtomicUsize,
+}
+
+/// One thread's access to a token.
+trait Worker {
+    fn sign_message(&mut self, message: &[u8]) -> SignResult;
+    /// See [`Module::reclaim_sessions`].
+    fn reclaim_sessions(&self);
+}
+
+struct TokenWorker {
+    uri: TokenUri,
+    public_key: PublicKey,
+    open_key: Option<OpenKey>,
 }
 
 impl TokenKey {
@@ -99,34 +122,112 @@ impl TokenKey {
 }
 
 fn start_workers(uri: &TokenUri, public_key: PublicKey) -> SyncSender<Request> {
-    let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
-    let receiver = Arc::new(Mutex::new(receiver));
+    let queue = Arc::new(RequestQueue::new());
     for _ in 0..SESSION_COUNT {
-        let (uri, receiver) = (uri.clone(), receiver.clone());
-        let run_worker = move || serve_requests(&uri, &public_key, &receiver);
+        let (uri, queue) = (uri.clone(), queue.clone());
+        let run_worker = move || queue.serve_requests(&mut TokenWorker::new(uri, public_key));
         if let Err(error) = thread::Builder::new().name("pkcs11".into()).spawn(run_worker) {
             tracing::warn!(%error, "cannot start a thread for the PKCS#11 token");
         }
     }
-    sender
+    queue.sender.clone()
 }
 
-fn serve_requests(uri: &TokenUri, public_key: &PublicKey, requests: &Mutex<Receiver<Request>>) {
-    let receive_request = || requests.lock().recv().ok();
-    let mut open_key: Option<OpenKey> = None;
-    while let Some(Request { message, deadline, send_result }) = receive_request() {
-        if Instant::now() >= deadline {
-            continue;
-        }
-        // A token may have closed an idle session, so only the failure of a new one is reported.
-        let result = match open_key.as_ref().map(|key| key.sign_message(&message)) {
-            Some(Ok(signature)) => Ok(signature),
-            _ => {
-                open_key = None;
-                let key = OpenKey::open(uri, public_key);
-                key.and_then(|key| open_key.insert(key).sign_message(&message))
-            }
+impl RequestQueue {
+    fn new() -> Self {
+        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_REQUESTS);
+        Self { sender, receiver: receiver.into(), active_count: AtomicUsize::new(0) }
+    }
+
+    /// A worker that the token grants no session leaves its request to the others, unless it is the last.
+    fn serve_requests(&self, worker: &mut impl Worker) {
+        let receive_request = || self.receiver.lock().recv().ok();
+        let deactivate_worker = || {
+            let decrement = |count| (count > 1).then_some(count - 1);
+            self.active_count.fetch_update(Ordering::AcqRel, Ordering::Acquire, decrement).is_ok()
         };
-        send_result(result);
+        self.active_count.fetch_add(1, Ordering::AcqRel);
+        while let Some(request) = receive_request() {
+            if Instant::now() >= request.deadline {
+                continue;
+            }
+            let mut result = worker.sign_message(&request.message);
+            if result.as_ref().is_err_and(TokenError::is_session_limit) {
+                if deactivate_worker() {
+                    _ = self.sender.try_send(request);
+                    thread::sleep(SESSION_RETRY_DELAY);
+                    self.active_count.fetch_add(1, Ordering::AcqRel);
+                    continue;
+                }
+                worker.reclaim_sessions();
+                result = worker.sign_message(&request.message);
+            }
+            (request.send_result)(result);
+        }
+    }
+}
+
+impl TokenWorker {
+    fn new(uri: TokenUri, public_key: PublicKey) -> Self {
+        Self { uri, public_key, open_key: None }
+    }
+}
+
+impl Worker for TokenWorker {
+    fn sign_message(&mut self, message: &[u8]) -> SignResult {
+        // A token may have closed an idle session, so only the failure of a new one is reported.
+        if let Some(Ok(signature)) = self.open_key.as_ref().map(|key| key.sign_message(message)) {
+            return Ok(signature);
+        }
+        self.open_key = None;
+        self.open_key.insert(OpenKey::open(&self.uri, &self.public_key)?).sign_message(message)
+    }
+
+    fn reclaim_sessions(&self) {
+        Module::get_shared(&self.uri).iter().for_each(|module| module.reclaim_sessions());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cryptoki::{
+        context::Function,
+        error::{Error, RvError},
+    };
+
+    use super::*;
+
+    struct LimitedWorker {
+        has_session: bool,
+    }
+
+    impl Worker for LimitedWorker {
+        fn sign_message(&mut self, _: &[u8]) -> SignResult {
+            let error = Error::Pkcs11(RvError::SessionCount, Function::OpenSession);
+            self.has_session.then_some(Signature([0; 64])).ok_or(error.into())
+        }
+
+        fn reclaim_sessions(&self) {}
+    }
+
+    #[test]
+    fn request_fails_only_if_no_worker_has_a_session() {
+        for session_count in [0, 1, 2] {
+            let queue = Arc::new(RequestQueue::new());
+            for index in 0..SESSION_COUNT {
+                let (queue, has_session) = (queue.clone(), index < session_count);
+                thread::spawn(move || queue.serve_requests(&mut LimitedWorker { has_session }));
+            }
+            while queue.active_count.load(Ordering::Acquire) < SESSION_COUNT {
+                thread::yield_now();
+            }
+            for _ in 0..1000 {
+                let (sender, receiver) = mpsc::channel();
+                let deadline = Instant::now() + Duration::from_secs(3600);
+                let send_result = Box::new(move |result| _ = sender.send(result));
+                queue.sender.send(Request { message: Vec::new(), deadline, send_result }).unwrap();
+                assert_eq!(receiver.recv().unwrap().is_ok(), session_count > 0);
+            }
+        }
     }
 }

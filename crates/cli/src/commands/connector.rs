@@ -108,7 +108,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let stop = async {
         tokio::select! {
             () = wait_for_termination() => {}
-            () = probe_failed_token(&session.client) => {}
+            () = probe_token(&session.client) => {}
             () = wait_for_revocation(&session.client) => is_refused = true,
         }
     };
@@ -142,14 +142,13 @@ async fn warn_of_missing_elements(settler: Settler) {
     }
 }
 
-/// Detects the recovery of a token, because an unready connector gets no payment to sign. Never returns.
-async fn probe_failed_token(client: &Client) {
+/// Detects the failure and the recovery of a token, because an idle or unready connector has no payment to sign.
+/// Never returns.
+async fn probe_token(client: &Client) {
     let mut logged_failure = None;
     loop {
-        let signer = client.get_signer();
-        if signer.get_last_failure().is_some() {
-            signer.check_availability().await.ok();
-        } else if let Some(failure) = client.find_key_failure()
+        if client.get_signer().check_availability().await.is_ok()
+            && let Some(failure) = client.find_key_failure()
             && logged_failure.replace(failure.clone()).as_ref() != Some(&failure)
         {
             tracing::warn!("{failure}");

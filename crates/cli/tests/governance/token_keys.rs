@@ -21,6 +21,20 @@ use crate::{
 const PIN: &str = "271828";
 const KEY_FILE: &str = "cluster/members/0/client.key";
 const PAYMENT: &str = "transfer --amount 5 --currency EUR --payload message";
+/// A PKCS#11 library that forwards each call to `LIBRARY`, but only reports `C_Finalize`.
+const PROXY_SOURCE: &str = r#"
+#include <dlfcn.h>
+#include <stdio.h>
+static struct list { unsigned char version[2]; void *functions[68]; } proxy, *token;
+static long report_finalization(void *reserved) { return fputs("C_Finalize\n", stderr) < 0; }
+long C_GetFunctionList(struct list **result) {
+    ((long (*)(struct list **))dlsym(dlopen("LIBRARY", RTLD_NOW), "C_GetFunctionList"))(&token);
+    proxy = *token;
+    proxy.functions[1] = report_finalization;
+    *result = &proxy;
+    return 0;
+}
+"#;
 
 /// Creates a token for the commands of `test`, and returns the option that selects it.
 fn create_token(test: &mut TestCluster) -> String {
@@ -221,4 +235,54 @@ fn payments_wait_for_a_token_that_fails_and_then_hangs() {
         (connector.get_path("/readyz").status == 200).then_some(())
     });
     assert!(test.run_as(0, "balance").expect_exit(0).stdout.contains("999998.00"));
+}
+
+fn remove_token(test: &TestCluster) {
+    fs::rename(test.get_path("tokens"), test.get_path("removed")).unwrap();
+    fs::create_dir(test.get_path("tokens")).unwrap();
+}
+
+#[test]
+#[ignore = "needs softhsm2-util"]
+fn idle_connector_becomes_unready_without_its_token() {
+    let mut test = TestCluster::start();
+    let option = create_token(&mut test);
+    test.run_as(0, &format!("key rotate {option}")).expect_exit(0);
+    let connector = TestConnector::start(&test, 0, "");
+    let wait_for_status = |status| {
+        let description = format!("/readyz returns {status}");
+        wait_until(&description, || (connector.get_path("/readyz").status == status).then_some(()));
+    };
+    wait_for_status(200);
+    remove_token(&test);
+    wait_for_status(503);
+}
+
+#[test]
+#[ignore = "needs softhsm2-util"]
+fn revocation_is_detected_after_a_retired_key_is_deleted() {
+    let mut test = TestCluster::start();
+    let option = create_token(&mut test);
+    for arguments in [&*option, "--signing-key file"] {
+        test.run_as(0, &format!("key rotate {arguments}")).expect_exit(0);
+    }
+    remove_token(&test);
+    test.apply_change("member revoke-key --member 0");
+    test.run_as(0, "balance").expect_error(2, KEY_REFUSED);
+}
+
+#[test]
+#[ignore = "needs softhsm2-util"]
+fn command_finalizes_its_library() {
+    let mut test = TestCluster::create();
+    let option = create_token(&mut test);
+    let library = option.split(['=', '&']).nth(2).unwrap();
+    let [source_file, proxy_file] = ["proxy.c", "proxy.so"].map(|name| test.get_path(name));
+    fs::write(&source_file, PROXY_SOURCE.replace("LIBRARY", library)).unwrap();
+    let mut command = Command::new("cc");
+    command.args(["-shared", "-fPIC", "-o"]).args([&proxy_file, &source_file]);
+    CommandResult::from(command.output().unwrap()).expect_exit(0);
+    let option = option.replace(library, proxy_file.to_str().unwrap());
+    let result = test.run_as(0, &format!("key generate {option}")).expect_exit(0);
+    assert!(result.stderr.contains("C_Finalize"), "{}", result.stderr);
 }
