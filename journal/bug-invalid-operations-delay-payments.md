@@ -8,6 +8,9 @@
 
 **Fix.** `check_member_operation` makes the checks of every operation that a member may send before the copy. A valid one copies and encodes the configuration once. No outcome changes.
 
+**Result.** On a busy machine, the old release build rejected 28 operations a second, with an honest median of 0.80 s and a maximum of 2.2 s. A debug build with the fix rejected 290 and 490 a second, with medians of 0.28 and 0.12 s, and maximums of 0.92 and 0.27 s.
+A third run, whose cores also ran two test suites, had a median of 0.10 s and one stall of 3.6 s, which was not traced.
+
 **Test.** `invalid_operation_of_a_member_does_not_copy_the_configuration` counts allocations.
 
 **What stays open.** A member's 127 valid rotations each still cost a copy, once in its life. So does each rotation that is refused only because the configuration has reached 6.5 MiB.
