@@ -124,6 +124,8 @@ impl Instruction {
     pub const NO_CURRENCY: CurrencyCode = CurrencyCode(*b"XXX");
     /// The length of the longest encoding.
     pub const MAX_ENCODED_BYTES: usize = 65 + Kind::MAX_ENCODED_BYTES + 16 + 16 + 8;
+    /// The most bytes by which a stored payload exceeds `payload_length`. A bundle states them as a `u8`.
+    pub const MAX_ENVELOPE_OVERHEAD_BYTES: usize = u8::MAX as usize;
 
     /// The start of a decoding: it has no optional field.
     pub const BLANK: Self = Self {
@@ -215,8 +217,10 @@ impl Instruction {
                 true => envelope_hashes.next(),
                 false => plaintext_hashes.next(),
             };
+            let overhead_bytes =
+                stored_payload.len().checked_sub(instruction.payload_length as usize);
             hash == Some(instruction.payload_hash)
-                && stored_payload.len() >= instruction.payload_length as usize
+                && overhead_bytes.is_some_and(|x| x <= Self::MAX_ENVELOPE_OVERHEAD_BYTES)
         };
         pairs.iter().map(check_pair).collect()
     }

@@ -19,8 +19,8 @@ const MAX_CACHE_BYTES: i64 = 1 << 30;
 const REFILL_SWEEP_COUNT: i64 = 32;
 /// The highest credit, as a multiple of the initial one.
 const MAX_CREDIT_FACTOR: i64 = 8;
-/// The memory of a cached payload, beyond its length.
-const ENTRY_OVERHEAD_BYTES: i64 = 256;
+/// The most memory of a cached payload beyond its `payload_length`: its slot and its envelope.
+const ENTRY_OVERHEAD_BYTES: i64 = 256 + Instruction::MAX_ENVELOPE_OVERHEAD_BYTES as i64;
 const SWEEP_INTERVAL_US: u64 = 1_000_000;
 const PAYLOAD_LIFETIME_US: u64 = 8_000_000;
 /// A claimed payload is remembered for up to this long, so that a late announcement is ignored.
@@ -477,24 +477,20 @@ mod tests {
 
     /// See `journal/bug-understated-pushes.md`.
     #[test]
-    #[should_panic(expected = "the cache holds more than the gateway's credit")]
-    fn known_issue_pushes_with_an_understated_payload_length_exceed_the_credit() {
-        let mut cache = PushCache::new(VALIDATOR_COUNT);
-        let payload_hash = pelham_crypto::envelope::hash_envelopes(&[PAYLOAD])[0];
-        for id in 0..1000 {
-            let instruction =
-                Instruction { payload_hash, payload_length: 0, ..build_instruction(id) };
-            let push =
-                VerifiedPush::new(vec![(instruction, PAYLOAD.into())], PayloadOrigin::Gateway);
-            if push.and_then(|push| cache.insert_push(0, ValidatorIndex(0), push)).is_err() {
-                break;
+    fn pushes_with_an_understated_payload_length_stay_within_the_credit() {
+        for stored_length in [Instruction::MAX_ENVELOPE_OVERHEAD_BYTES, 256, PAYLOAD.len()] {
+            let (mut cache, payload) = (PushCache::new(VALIDATOR_COUNT), &PAYLOAD[..stored_length]);
+            let payload_hash = pelham_crypto::envelope::hash_envelopes(&[payload])[0];
+            let template = Instruction { payload_hash, payload_length: 0, ..build_instruction(0) };
+            for id in (0..20_000).map(TransferId::from_u128) {
+                let payloads = vec![(Instruction { id, ..template }, payload.into())];
+                let push = VerifiedPush::new(payloads, PayloadOrigin::Gateway);
+                if push.and_then(|push| cache.insert_push(0, ValidatorIndex(0), push)).is_err() {
+                    break;
+                }
             }
+            let size_bytes = cache.slots.len() * (size_of::<(PayloadKey, Slot)>() + stored_length);
+            assert!(size_bytes as i64 <= BASE_CREDIT_BYTES, "{stored_length}: {size_bytes} bytes");
         }
-        let stored_bytes: usize =
-            cache.slots.values().flat_map(|slot| &slot.payload).map(Bytes::len).sum();
-        assert!(
-            stored_bytes as i64 <= BASE_CREDIT_BYTES,
-            "the cache holds more than the gateway's credit"
-        );
     }
 }
