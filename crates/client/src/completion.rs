@@ -6,12 +6,11 @@
 //! older than those asks for its completion by id.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pelham_types::{AccountId, Height, Kind, Partition, TransferId};
 use tokio::{
@@ -34,7 +33,6 @@ const START_MARGIN_HEIGHTS: Height = 16;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
 /// A payment's debtor and id.
 pub type PaymentKey = (AccountId, TransferId);
@@ -161,30 +159,26 @@ impl Client {
         })
     }
 
-    /// Gives each completion in `entries` its [first entry](CertifiedEntry::get_first_entry), by one
-    /// look-up for each that lacks it.
+    /// Gives each completion in `entries` its [first entry](CertifiedEntry::get_first_entry). Those
+    /// that are missing are read in batches.
     pub async fn attach_first_entries<'a>(
         &self,
         entries: impl IntoIterator<Item = &'a mut CertifiedEntry>,
         options: ReadOptions,
     ) -> Result<(), ReadError> {
-        let incomplete = entries.into_iter().filter(|entry| entry.lacks_first_entry());
-        let lookups = Vec::from_iter(incomplete.map(|x| self.attach_first_entry(x, options)));
-        stream::iter(lookups).buffer_unordered(MAX_CONCURRENT_LOOKUPS).try_collect().await
-    }
-
-    async fn attach_first_entry(
-        &self,
-        completion: &mut CertifiedEntry,
-        options: ReadOptions,
-    ) -> Result<(), ReadError> {
-        let (debtor, id) = completion.get_payment_key();
-        let options = ReadOptions { min_height: completion.get_header().height, ..options };
-        let Lookup::Found(first) = self.lookup_transfer(debtor, id, options).await? else {
-            let cause = format!("the validators deny the first entry of the payment {id}");
-            return Err(ReadError::Timeout { timeout: self.endpoint.options.read_timeout, cause });
-        };
-        *completion = completion.clone().with_first_entry(first);
+        let mut completions = BTreeMap::<Cursor, Vec<_>>::new();
+        for entry in entries.into_iter().filter(|entry| entry.lacks_first_entry()) {
+            if let Kind::Completion { first_entry, .. } = entry.get_entry().instruction.kind {
+                completions.entry(first_entry).or_default().push(entry);
+            }
+        }
+        let cursors = Vec::from_iter(completions.keys().copied());
+        let first_entries = self.reader.get_entries_at(&cursors, options.validator).await?;
+        for (copies, first) in completions.into_values().zip(first_entries) {
+            for completion in copies {
+                *completion = completion.clone().with_first_entry(first.clone());
+            }
+        }
         Ok(())
     }
 

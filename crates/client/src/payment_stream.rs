@@ -1,5 +1,6 @@
 //! A stream in which a deferred payment's final entry has the content of its first one.
 
+use futures_util::FutureExt;
 use pelham_types::{Entry, Kind};
 
 use crate::{
@@ -9,6 +10,8 @@ use crate::{
 
 /// The memory of an entry without its payload, with its share of the proof.
 const ENTRY_BYTES: usize = 1024;
+/// Bounds both the pages that share one read of contents, and those contents.
+const MAX_READ_BYTES: usize = 32 << 20;
 /// The open payments that one creditor can have by default: a third of the ledger's table.
 const MIN_FIRST_ENTRY_COUNT: usize = 200_000;
 
@@ -19,7 +22,7 @@ pub struct PaymentStream {
     stream: TransferStream,
     /// `None` if completions are returned as they are.
     read: Option<ReadOptions>,
-    /// Of the open payments. Each that is missing takes a look-up, whereas contents are read in batches.
+    /// Of the open payments. They take less memory than contents, and each saves a round trip.
     first_entries: RecentMap<PaymentKey, CertifiedEntry>,
     /// The payloads and references of the latest ones.
     contents: RecentMap<PaymentKey, (Option<PayloadResult>, Option<String>)>,
@@ -68,25 +71,50 @@ impl PaymentStream {
     pub async fn next_page(&mut self) -> Result<Vec<StreamedTransfer>, ReadError> {
         let Some(read) = self.read else { return self.stream.next_page().await };
         if self.page.is_empty() {
-            self.page = self.stream.next_page().await?;
-            self.join_known_payments();
-        }
-        if !self.missing_indexes.is_empty() {
-            let indexes = self.missing_indexes.iter();
-            let mut entries = Vec::from_iter(indexes.map(|x| self.page[*x].entry.clone()));
-            self.client.attach_first_entries(&mut entries, read).await?;
-            let contents = self.client.get_contents(&entries, read).await?;
-            let items = self.missing_indexes.drain(..).zip(entries).zip(contents);
-            for ((index, entry), content) in items {
-                let (payload, reference) = (Some(content.payload), content.reference);
-                self.page[index] = StreamedTransfer { entry, payload, reference };
+            let page = self.stream.next_page().await?;
+            let mut size_bytes = self.append_page(page);
+            // A read takes longer than a round, so one for each page would fall ever further behind.
+            while !self.missing_indexes.is_empty()
+                && size_bytes < MAX_READ_BYTES
+                && let Some(Ok(page)) = self.stream.next_page().now_or_never()
+            {
+                size_bytes += self.append_page(page);
             }
         }
-        Ok(std::mem::take(&mut self.page))
+        if !self.missing_indexes.is_empty() {
+            self.read_missing_contents(read).await?;
+        }
+        let length = self.missing_indexes.first().copied().unwrap_or(self.page.len());
+        self.missing_indexes.iter_mut().for_each(|index| *index -= length);
+        Ok(self.page.drain(..length).collect())
     }
 
-    fn join_known_payments(&mut self) {
-        for (index, transfer) in self.page.iter_mut().enumerate() {
+    /// Reads the contents at the first `missing_indexes`, and removes those.
+    async fn read_missing_contents(&mut self, read: ReadOptions) -> Result<(), ReadError> {
+        let entries = Vec::from_iter(self.page.iter_mut().map(|transfer| &mut transfer.entry));
+        self.client.attach_first_entries(entries, read).await?;
+        let (mut entries, mut size_bytes) = (Vec::new(), 0);
+        for entry in self.missing_indexes.iter().map(|&index| &self.page[index].entry) {
+            size_bytes += Self::estimate_bytes(entry.get_first_entry());
+            if size_bytes > MAX_READ_BYTES {
+                break;
+            }
+            entries.push(entry.clone());
+        }
+        let contents = self.client.get_contents(&entries, read).await?;
+        for (index, content) in self.missing_indexes.drain(..contents.len()).zip(contents) {
+            let transfer = &mut self.page[index];
+            (transfer.payload, transfer.reference) = (Some(content.payload), content.reference);
+        }
+        Ok(())
+    }
+
+    /// Appends `page`, joins its completions with the known payments, and returns its memory.
+    fn append_page(&mut self, page: Vec<StreamedTransfer>) -> usize {
+        let (start, size_bytes) =
+            (self.page.len(), page.iter().map(|x| Self::estimate_bytes(&x.entry)).sum());
+        self.page.extend(page);
+        for (index, transfer) in self.page.iter_mut().enumerate().skip(start) {
             let (key, Entry { instruction, outcome, .. }) =
                 (transfer.entry.get_payment_key(), *transfer.entry.get_entry());
             if !outcome.is_final() {
@@ -106,5 +134,6 @@ impl PaymentStream {
                 }
             }
         }
+        size_bytes
     }
 }

@@ -119,15 +119,29 @@ impl Store {
             let sequences = sequences.iter().take_while(|x| **x < summary.totals.entry_count);
             let positions =
                 Vec::from_iter(sequences.map(|x| (x - summary.get_first_sequence()) as u32));
-            let mut ranges = Vec::new();
-            for group in
-                positions.chunk_by(|first, second| first / GROUP_ENTRIES == second / GROUP_ENTRIES)
-            {
-                ranges.extend(self.prove_group(&summary, group)?);
-            }
-            let proof = self.load_header_proof(summary.header)?;
-            Ok((BlockEntries { proof, ranges }, positions.len()))
+            Ok((self.prove_positions(&summary, &positions)?, positions.len()))
         })
+    }
+
+    /// Proves the entries at the ascending `positions` of the block at `height`. Returns `None` if that
+    /// is not certified, or lacks one of them.
+    pub fn prove_entries(&self, height: Height, positions: &[u32]) -> Result<Option<BlockEntries>> {
+        let entries = self.read_if_certified(height, || {
+            let summary = self.history.read_summary(height)?;
+            let is_valid = positions.iter().all(|x| *x < summary.header.entry_count);
+            is_valid.then(|| self.prove_positions(&summary, positions)).transpose()
+        });
+        Ok(entries?.flatten())
+    }
+
+    fn prove_positions(&self, summary: &BlockSummary, positions: &[u32]) -> Result<BlockEntries> {
+        let mut ranges = Vec::new();
+        for group in
+            positions.chunk_by(|first, second| first / GROUP_ENTRIES == second / GROUP_ENTRIES)
+        {
+            ranges.extend(self.prove_group(summary, group)?);
+        }
+        Ok(BlockEntries { proof: self.load_header_proof(summary.header)?, ranges })
     }
 
     fn find_summary(&self, sequence: u64) -> Result<BlockSummary> {

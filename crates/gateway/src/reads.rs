@@ -14,8 +14,8 @@ use pelham_types::{
     AccountId, EntrySelection, Height,
     client_protocol::{
         BlockEntries, ClientRequest, Cursor, HEIGHT_WAIT, MAX_PADDING_BYTES, MAX_PAGE_BLOCKS,
-        MAX_PAGE_ENTRIES, MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS, MAX_PRESENCE_IDS, Refusal,
-        ServerMessage,
+        MAX_PAGE_ENTRIES, MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS, MAX_PRESENCE_IDS,
+        MAX_SELECTED_HEIGHTS, Refusal, ServerMessage,
     },
     peer_protocol::PeerRequest,
 };
@@ -178,6 +178,9 @@ impl Gateway {
                 let selection = EntrySelection { account: member, partition, include_outgoing };
                 self.read_account_page(selection, from)?
             }
+            ClientRequest::EntriesAt { cursors } => {
+                ServerMessage::EntriesAt(self.read_entries_at(&cursors)?)
+            }
             ClientRequest::SignedHeader => {
                 // Other validators may have certified the handover, which an older header would hide.
                 let min_height = self.store.get_boundary_height();
@@ -218,6 +221,22 @@ impl Gateway {
             Some(page) => ServerMessage::AccountEntries(Box::new(page)),
             None => ServerMessage::Entries(self.read_page(from, last_height)?),
         })
+    }
+
+    /// Returns the entries at `cursors`, by block. Blocks.
+    fn read_entries_at(&self, cursors: &[Cursor]) -> Result<Vec<BlockEntries>, Refusal> {
+        let groups = cursors.chunk_by(|first, second| first.height == second.height);
+        if !cursors.is_sorted_by(|x, y| x < y) || groups.clone().count() > MAX_SELECTED_HEIGHTS {
+            let reason = format!("cursors must ascend, within {MAX_SELECTED_HEIGHTS} blocks");
+            return Err(Refusal::Invalid(reason));
+        }
+        let prove_group = |group: &[Cursor]| {
+            let (height, positions) = (group[0].height, group.iter().map(|x| x.position));
+            let entries = self.store.prove_entries(height, &Vec::from_iter(positions));
+            let reason = || format!("a cursor at height {height} has no entry");
+            entries.map_err(report_store_error)?.ok_or_else(|| Refusal::Invalid(reason()))
+        };
+        groups.map(prove_group).collect()
     }
 
     /// Returns the entries from `from` to the end of `last_height`, within the page limits. Blocks.
@@ -314,7 +333,7 @@ fn get_required_height(request: &ClientRequest) -> Height {
         | ClientRequest::Header { height, min_height } => height.unwrap_or(1).max(*min_height),
         ClientRequest::Entries { from, min_height, .. }
         | ClientRequest::AccountEntries { from, min_height, .. } => from.height.max(*min_height),
-        ClientRequest::Payloads { cursors } => {
+        ClientRequest::Payloads { cursors } | ClientRequest::EntriesAt { cursors } => {
             cursors.iter().map(|cursor| cursor.height).max().unwrap_or(0)
         }
         ClientRequest::Ledger(request) => match &**request {

@@ -25,7 +25,7 @@ const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_QUEUED_COUNT: usize = 8192;
 /// The most queues whose references are read at a time, each by a task of its own.
 const MAX_PENDING_READS: usize = 6;
-/// The least number of open payments whose first entries are kept. An older one takes a look-up.
+/// The least number of open payments whose first entries are kept. Older ones are read again.
 const MIN_OPEN_PAYMENT_COUNT: usize = 32_768;
 
 /// The settled entries of a page.

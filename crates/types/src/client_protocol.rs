@@ -37,6 +37,10 @@ pub const MAX_PAGE_BLOCKS: usize = 256;
 pub const MAX_PAGE_ENTRIES: usize = 16 * 1024;
 /// The most ids in one [`ClientRequest::Presence`].
 pub const MAX_PRESENCE_IDS: usize = 1024;
+/// The most cursors in one [`ClientRequest::EntriesAt`].
+pub const MAX_SELECTED_ENTRIES: usize = 512;
+/// The most heights among them. Each can have a chain of headers to its certificate.
+pub const MAX_SELECTED_HEIGHTS: usize = 16;
 /// Bounds the memory of a read that waits. Its own, lower limit is checked when it runs.
 const MAX_DECODED_ITEMS: usize = 2048;
 /// The most cursors in one [`ClientRequest::Payloads`].
@@ -174,6 +178,11 @@ pub enum ClientRequest {
     Receipts {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         ids: Vec<TransferId>,
+    },
+    /// Returns the entries at `cursors`, which must ascend.
+    EntriesAt {
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_SELECTED_ENTRIES, _>")]
+        cursors: Vec<Cursor>,
     },
 }
 
@@ -345,6 +354,8 @@ pub enum ServerMessage {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         Vec<TransferId>,
     ),
+    /// Answers `EntriesAt`, with one item for each height.
+    EntriesAt(Vec<BlockEntries>),
 }
 
 impl ServerMessage {

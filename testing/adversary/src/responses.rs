@@ -31,6 +31,7 @@ pub fn create_message_filter(
         | ServerMessage::Announcement { sequence: 1.., .. }
         | ServerMessage::AccountEntries(_)
         | ServerMessage::Entries(_)
+        | ServerMessage::EntriesAt(_)
         | ServerMessage::Lookup { .. }
         | ServerMessage::Payloads(_)
             if strategy == Strategy::SlowGateway =>

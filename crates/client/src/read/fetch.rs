@@ -144,8 +144,12 @@ impl<'a> Fetch<'a> {
     ) -> Result<T, ReadError> {
         let (deadline, peers, reader) = (self.deadline, self.peers, self.reader);
         let (is_part, is_page, pinned) = (self.part.is_some(), self.is_page_request(), self.pinned);
-        let is_entry_read =
-            matches!(self.request, ClientRequest::Lookup { .. } | ClientRequest::Payloads { .. });
+        let is_entry_read = matches!(
+            self.request,
+            ClientRequest::Lookup { .. }
+                | ClientRequest::EntriesAt { .. }
+                | ClientRequest::Payloads { .. }
+        );
         let mut timeout = pin!(async {
             if is_page {
                 let is_source = |validator| pinned.is_none_or(|only| only == validator);

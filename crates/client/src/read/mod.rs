@@ -17,6 +17,7 @@ mod clock;
 mod connection;
 mod contents;
 mod download;
+mod entries_at;
 mod fetch;
 mod follower;
 mod ledger_source;

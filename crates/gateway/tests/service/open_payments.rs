@@ -1,15 +1,29 @@
 //! A stream gives a completion the content of its first entry, however many payments are open.
 
-use std::{num::NonZeroU32, sync::Arc, time::Duration};
+use std::{
+    num::NonZeroU32,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use pelham_client::{
-    Mode, PayloadResult, PaymentStream, ReadOptions, StreamOptions, StreamedTransfer, Transfer,
+    CertifiedEntry, Client, Cursor, Mode, PayloadResult, PaymentStream, ReadError, ReadOptions,
+    StreamOptions, StreamedTransfer, Transfer, TransferResult,
 };
 use pelham_execution::testing::EUR;
-use pelham_types::{AccountId, Outcome, client_protocol::ServerMessage};
+use pelham_types::{
+    AccountId, Outcome,
+    client_protocol::{BlockEntries, ClientRequest, Refusal, ServerMessage},
+};
 use tokio::time::timeout;
 
-use crate::{fixture::TIMEOUT, groups::start_funded};
+use crate::{
+    fixture::{DISHONEST_VALIDATOR, Fixture, HONEST_VALIDATOR, TIMEOUT},
+    groups::start_funded,
+};
 
 const PAYMENT_COUNT: usize = 20;
 
@@ -41,7 +55,9 @@ async fn an_evicted_payload_is_read_again_without_a_lookup() {
         creditor.transfer(Transfer::new_answer(&first.entry, None)).await.unwrap();
     }
 
-    let is_lookup = |message: &ServerMessage| matches!(message, ServerMessage::Lookup { .. });
+    let is_lookup = |message: &ServerMessage| {
+        matches!(message, ServerMessage::Lookup { .. } | ServerMessage::EntriesAt(_))
+    };
     fixture
         .gateway
         .set_message_filter(Arc::new(move |x| (!is_lookup(x)).then_some(Duration::ZERO)));
@@ -49,5 +65,93 @@ async fn an_evicted_payload_is_read_again_without_a_lookup() {
         assert_eq!(completion.entry.get_outcome(), Outcome::Settled);
         assert_eq!(completion.entry.get_first_entry().get_outcome(), Outcome::Reserved);
         assert_eq!(completion.payload, Some(PayloadResult::Available(payload.into())));
+    }
+}
+
+/// Returns a fixture in which member 0 has accepted `PAYMENT_COUNT` payments, and their completions.
+async fn start_with_completions() -> (Arc<Fixture>, Client, Vec<CertifiedEntry>) {
+    let fixture = start_funded(AccountId(2)).await;
+    fixture.start_certifying();
+    let [debtor, creditor] = [2, 0].map(|member| fixture.create_client(AccountId(member)));
+    for index in 0..PAYMENT_COUNT {
+        let transfer = Transfer::new(AccountId(0), EUR, 1).with_payload(format!("invoice {index}"));
+        let timeout_ms = NonZeroU32::new(600_000).unwrap();
+        let result = debtor.transfer(transfer.with_mode(Mode::TwoPhase, timeout_ms)).await.unwrap();
+        let TransferResult::Open(first) = result else { panic!("{result:?}") };
+        creditor.transfer(Transfer::new_answer(&first, None)).await.unwrap();
+    }
+    let mut stream = creditor.stream_transfers(StreamOptions::default());
+    stream.set_filter(|entry| entry.outcome == Outcome::Settled);
+    let transfers = read_transfers(&mut PaymentStream::new(creditor.clone(), stream, None)).await;
+    (fixture, creditor, transfers.into_iter().map(|transfer| transfer.entry).collect())
+}
+
+#[tokio::test]
+async fn missing_first_entries_share_a_request() {
+    let (fixture, creditor, mut completions) = start_with_completions().await;
+    let response_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&response_count);
+    fixture.gateway.set_message_filter(Arc::new(move |message| {
+        let has_entry =
+            matches!(message, ServerMessage::Lookup { .. } | ServerMessage::EntriesAt(_));
+        counter.fetch_add(has_entry.into(), Ordering::SeqCst);
+        Some(Duration::ZERO)
+    }));
+    // The filter applies only to new connections.
+    let client = fixture.create_client(creditor.get_member());
+    let read = ReadOptions { validator: Some(HONEST_VALIDATOR), min_height: 0 };
+    client.attach_first_entries(&mut completions, read).await.unwrap();
+    for completion in &completions {
+        let first = completion.get_first_entry();
+        assert_eq!(first.get_outcome(), Outcome::Reserved);
+        first.to_receipt().verify(&fixture.network).unwrap();
+    }
+    // The first entries are in 20 blocks, and a request covers 16.
+    assert_eq!(response_count.load(Ordering::SeqCst), 2);
+}
+
+#[tokio::test]
+async fn first_entry_cannot_be_omitted_altered_or_substituted() {
+    let (fixture, creditor, completions) = start_with_completions().await;
+    let completion = &completions[0];
+    let Cursor { height, position } = completion.get_cursor();
+    let store = fixture.validator.lock().store.clone();
+    let other = store.prove_entries(height, &[position]).unwrap().unwrap();
+    let certificate = other.proof.certificate;
+    type Alteration = Box<dyn Fn(&mut Vec<BlockEntries>) + Send + Sync>;
+    let alterations: [Alteration; 4] = [
+        Box::new(Vec::clear),
+        Box::new(|blocks| blocks[0].ranges[0].entries[0].instruction.amount += 1),
+        Box::new(move |blocks| blocks[0].proof.certificate = certificate),
+        Box::new(move |blocks| blocks[0] = other.clone()),
+    ];
+    for alter in alterations {
+        fixture.set_mutation(move |message| {
+            if let ServerMessage::EntriesAt(blocks) = message {
+                alter(blocks);
+            }
+        });
+        let (client, mut entry) =
+            (fixture.create_client(creditor.get_member()), completion.clone());
+        let pinned = ReadOptions { validator: Some(DISHONEST_VALIDATOR), min_height: 0 };
+        let result = client.attach_first_entries([&mut entry], pinned).await;
+        assert!(matches!(result, Err(ReadError::InvalidResponse { .. })), "{result:?}");
+        client.attach_first_entries([&mut entry], ReadOptions::default()).await.unwrap();
+        assert_eq!(entry.get_first_entry().get_outcome(), Outcome::Reserved);
+    }
+}
+
+#[tokio::test]
+async fn cursors_that_descend_repeat_or_name_no_entry_are_refused() {
+    let fixture = Fixture::start().await;
+    for _ in 0..17 {
+        fixture.certify_block(vec![fixture.generate_bundle(AccountId(2), 2)]);
+    }
+    let mut client = fixture.connect_raw(AccountId(2)).await;
+    let many_heights = Vec::from_iter((1..=17).map(|height| (height, 0)));
+    for pairs in [&[(1, 1), (1, 0)][..], &[(1, 0), (1, 0)], &[(1, 2)], &[(0, 0)], &many_heights] {
+        let cursors = pairs.iter().map(|&(height, position)| Cursor { height, position }).collect();
+        let response = client.exchange_request(ClientRequest::EntriesAt { cursors }).await;
+        assert!(matches!(response, ServerMessage::Refused(Refusal::Invalid(_))), "{pairs:?}");
     }
 }
