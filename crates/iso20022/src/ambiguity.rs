@@ -100,9 +100,16 @@ fn check_declarations(text: &str) -> Result<bool, Rejection> {
 pub(crate) fn find_declared_encoding(text: &[u8]) -> Option<&'static Encoding> {
     let find_label = || {
         let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
-        let declaration = text.strip_prefix(b"<?xml")?.split(|byte| b"<>".contains(byte)).next()?;
-        let attribute = &declaration[memmem::find(declaration, b"encoding")?..];
-        attribute.split(|byte| matches!(byte, b'"' | b'\'')).nth(1)
+        let content = (text.strip_prefix(SECOND_DECLARATION.as_bytes())).or_else(|| {
+            text.strip_prefix(b"<?xml").filter(|x| x.first().is_some_and(u8::is_ascii_whitespace))
+        })?;
+        let declaration = content.split(|byte| b"<>".contains(byte)).next()?;
+        memmem::find_iter(declaration, b"encoding").find_map(|index| {
+            let rest = declaration[index + b"encoding".len()..].trim_ascii_start();
+            let value = rest.strip_prefix(b"=")?.trim_ascii_start();
+            let mut parts = value.split(|byte| matches!(byte, b'"' | b'\''));
+            parts.next().filter(|prefix| prefix.is_empty()).and(parts.next())
+        })
     };
     let Some(label) = find_label().filter(|label| !label.eq_ignore_ascii_case(b"UTF-8")) else {
         return Some(UTF_8);

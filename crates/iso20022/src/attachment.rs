@@ -111,7 +111,11 @@ pub(crate) fn may_state_amount(payload: &[u8]) -> bool {
                 definitions[index + b"!ENTITY".len()..].trim_ascii_start().starts_with(b"%")
             })
     };
-    memmem::find_iter(&text, b"<?xml").any(|x| find_declared_encoding(&text[x..]).is_none())
+    // Only a reader that separates an application header from its document obeys a later declaration.
+    let header_index = memmem::find(&text, b"AppHdr").unwrap_or(text.len());
+    let mut declarations =
+        memmem::find_iter(&text, b"<?xml").filter(|x| *x == 0 || *x > header_index);
+    declarations.any(|index| find_declared_encoding(&text[index..]).is_none())
         || contains_bytes(&text, AMOUNT_NAME)
         || memmem::find(&text, b"!ENTITY").is_some_and(|index| hides_names(&text[index..]))
 }

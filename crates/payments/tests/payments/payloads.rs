@@ -96,6 +96,20 @@ fn a_payload_that_may_state_another_amount_is_withheld() {
         ("<!DOCTYPE a [<!ENTITY b 'Mill'>]><a>&b;</a>".into(), None),
         ("<!DOCTYPE a [<!ENTITY b '<&#73;ntrBkSttlmAmt/>'>]><a>&b;</a>".into(), Some(Structure)),
         ("<?xml version='1.0' encoding='Shift_JIS'?><Invoice/>".into(), None),
+        ("<?xml version='1.0' encoding = 'UTF-7'?><Invoice/>".into(), Some(Structure)),
+        ("<AppHdr/><?xml version='1.0' encoding='UTF-7'?><Invoice/>".into(), Some(Structure)),
+        (
+            "<?xml version='1.0'?><?xml-stylesheet href='encoding.xsl' type='text/xsl'?><a/>"
+                .into(),
+            None,
+        ),
+        ("<?xml-stylesheet href='a.xsl?encoding=' type='text/xsl'?><a/>".into(), None),
+        (
+            r#"<a><AppHdr/><![CDATA["<?xml version=\"1.0\" encoding=\"UTF-8\"?><b/>"]]></a>"#
+                .into(),
+            None,
+        ),
+        ("<a><![CDATA[<?xml version='1.0' encoding='IBM850'?><Invoice/>]]></a>".into(), None),
         (PACS008.into(), None),
         (PACS008.replace("125.50", "125.5").into(), None),
         ("<Invoice><Amount>9000</Amount></Invoice>".into(), None),
