@@ -3,13 +3,16 @@
 use pelham_client::{
     CertifiedEntry, Client, Lookup, ReadError, ReadOptions, Transfer, TransferResult,
 };
-use pelham_iso20022::References;
-use pelham_types::{AccountId, CloseReason, Entry, Kind, TransferId};
+use pelham_iso20022::{References, derive_custom_id};
+use pelham_types::{AccountId, CloseReason, Entry, Kind, Outcome, TransferId};
 
 use crate::{Ledger, Unavailable, open_payments::find_latest_entry};
 
 /// Each duplicate of a duplicate adds a link. A longer chain is reported without its payment.
 const MAX_LINK_COUNT: usize = 8;
+
+/// The most equal payments that take [successive keys](iter_successive_keys). Concurrent ones take one in each commit.
+pub(crate) const MAX_KEY_COUNT: usize = 4;
 
 /// Tells a help desk which references a look-up cannot find.
 pub const UNSEARCHABLE_REFERENCES: &str =
@@ -36,18 +39,55 @@ pub(crate) async fn find_keyed_entry(
     }
 }
 
+/// Iterates over `first_key` and the keys of later equal payments. The derivation is a stored format.
+pub(crate) fn iter_successive_keys(first_key: TransferId) -> impl Iterator<Item = TransferId> {
+    let derive_next_key = |key: &TransferId| Some(derive_custom_id("pelham/copy/next", key));
+    std::iter::successors(Some(first_key), derive_next_key).take(MAX_KEY_COUNT)
+}
+
 /// Returns the entry at the end of the links from `entry`, or its completion if it has one.
 pub(crate) async fn follow_links(
     ledger: &impl Ledger,
     mut entry: CertifiedEntry,
 ) -> Result<CertifiedEntry, Unavailable> {
+    let mut key = None;
     for _ in 0..MAX_LINK_COUNT {
         let Entry { debtor, instruction, .. } = *entry.get_entry();
         let Some(id) = get_linked_id(instruction.kind) else { break };
         let Some(next) = ledger.find_entry(debtor, id, 0).await? else { break };
+        key = matches!(instruction.kind, Kind::Key { .. }).then_some(entry);
         entry = next;
     }
-    find_latest_entry(ledger, entry).await
+    let payment = find_latest_entry(ledger, entry).await?;
+    match key.filter(|_| has_failed(&payment)) {
+        Some(key) => Box::pin(find_later_attempt(ledger, key, payment)).await,
+        None => Ok(payment),
+    }
+}
+
+/// Returns the first payment with a successor of `key` that has not failed, or else the last one, which may be the
+/// `failed` holder of `key`. If all keys are used, a further attempt may have settled without one, so `key` is returned.
+async fn find_later_attempt(
+    ledger: &impl Ledger,
+    key: CertifiedEntry,
+    mut failed: CertifiedEntry,
+) -> Result<CertifiedEntry, Unavailable> {
+    let Entry { debtor, instruction, .. } = *key.get_entry();
+    for next_key in iter_successive_keys(instruction.id).skip(1) {
+        let Some(first) = find_keyed_entry(ledger, debtor, next_key).await? else {
+            return Ok(failed);
+        };
+        let payment = find_latest_entry(ledger, first).await?;
+        if !has_failed(&payment) {
+            return Ok(payment);
+        }
+        failed = payment;
+    }
+    Ok(key)
+}
+
+fn has_failed(payment: &CertifiedEntry) -> bool {
+    payment.get_outcome().is_final() && payment.get_outcome() != Outcome::Settled
 }
 
 /// Replaces the entry of a conflict or an unverified repeat with the latest one of the payment behind it.

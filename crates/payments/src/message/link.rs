@@ -1,6 +1,7 @@
 //! The transactions of a linked message, which are sent together or not at all.
 
 use futures_util::future::{join_all, try_join_all};
+use pelham_client::Transfer;
 use pelham_iso20022::{
     IdElement, Reason, Rejection,
     pacs002::{Status, TransactionStatus},
@@ -37,9 +38,13 @@ impl MessageLink {
         let Some(legs) = legs.collect::<Option<Vec<_>>>() else {
             return refuse_with_invalid_legs(ledger, element, transactions).await;
         };
-        let statuses = match self.build_own_legs(ledger, &legs) {
-            Ok(own_legs) => submit_legs(ledger, &legs, &own_legs).await,
-            Err(detail) => {
+        let transfers = build_transfers(ledger, &legs).await;
+        let statuses = match transfers
+            .map(|transfers| self.build_own_legs(ledger, &legs, transfers))
+        {
+            Err(Unavailable) => legs.iter().map(|_| Err(Unavailable)).collect(),
+            Ok(Ok(own_legs)) => submit_legs(ledger, &legs, &own_legs).await,
+            Ok(Err(detail)) => {
                 let (may_have_moved, detail) = (self.has_moved_creditor(ledger, &legs), &detail);
                 let refusals = legs.iter().map(|&(item, id)| async move {
                     match may_have_moved {
@@ -64,22 +69,24 @@ impl MessageLink {
         !ledger.get_configuration().directory.is_empty() && legs.iter().any(has_other_creditor)
     }
 
-    fn build_own_legs(&self, ledger: &impl Ledger, legs: &[Leg<'_>]) -> Result<OwnLegs, String> {
+    fn build_own_legs(
+        &self,
+        ledger: &impl Ledger,
+        legs: &[Leg<'_>],
+        transfers: Vec<Transfer>,
+    ) -> Result<OwnLegs, String> {
         if legs.iter().any(|(item, _)| item.transaction.scheme_request.is_instant) {
             return Err(
                 "an INST transaction needs its creditor's answer, and cannot be linked".into()
             );
         }
         let (member, timeout_ms) = (ledger.get_member(), ledger.get_terms().timeout_ms);
-        let transfers = legs.iter().map(|(item, id)| item.build_keyed_transfer(ledger, *id));
         let document = match self {
             Self::Transactions => LinkDocument::new(
-                transfers.map(|transfer| (member, transfer)).collect(),
+                transfers.into_iter().map(|transfer| (member, transfer)).collect(),
                 timeout_ms,
             ),
-            Self::Document(stated) => {
-                stated.replace_own_legs(member, transfers.collect(), timeout_ms)
-            }
+            Self::Document(stated) => stated.replace_own_legs(member, transfers, timeout_ms),
         };
         document?.into_own_legs(member)
     }
@@ -102,6 +109,22 @@ impl PreparedMessage {
 
 fn find_leg(item: &PreparedTransaction, element: Option<IdElement>) -> Option<Leg<'_>> {
     item.derive_id(element).filter(|_| item.validity.is_ok()).map(|id| (item, id))
+}
+
+async fn build_transfers(
+    ledger: &impl Ledger,
+    legs: &[Leg<'_>],
+) -> Result<Vec<Transfer>, Unavailable> {
+    // Such a list is refused as a link, and needs no look-ups.
+    if legs.len() > MAX_LINK_LEGS {
+        return Ok(legs.iter().map(|(item, id)| item.build_transfer(ledger, *id)).collect());
+    }
+    let (mut transfers, mut type_keys) = (Vec::new(), Vec::new());
+    for (item, id) in legs {
+        transfers.push(item.build_leg(ledger, *id, &type_keys).await?);
+        type_keys.extend(item.derive_type_key(ledger));
+    }
+    Ok(transfers)
 }
 
 fn reject_leg(detail: &str) -> Rejection {

@@ -1,10 +1,25 @@
-//! The key that stops a credit transfer's copy of the other message type, and no payment of its own type.
+//! The keys that stop a credit transfer's copy of the other message type, and no payment of its own type.
+//!
+//! Equal payments of one type take successive keys until one of them has settled. A copy is stopped by the first key,
+//! and [`follow_links`](crate::links::follow_links) then passes the payments that have failed.
 
 use pelham_client::{Transfer, TransferResult};
-use pelham_types::{CloseReason, Role, TransferId};
+use pelham_types::{CloseReason, Outcome, Role, TransferId};
 
 use super::transaction::PreparedTransaction;
-use crate::{Ledger, Unavailable, links::follow_links};
+use crate::{
+    Ledger, Unavailable,
+    links::{MAX_KEY_COUNT, find_keyed_entry, iter_successive_keys},
+    open_payments::find_latest_entry,
+};
+
+/// What the earlier payments with a transaction's type key leave to it.
+enum KeySelection {
+    /// It takes this key, if any.
+    Available(Option<TransferId>),
+    /// It is a copy of the payment with this key.
+    Duplicate(TransferId),
+}
 
 impl PreparedTransaction {
     /// Returns the type key, if the member's registration gives the transaction one.
@@ -15,27 +30,78 @@ impl PreparedTransaction {
     }
 
     /// Returns `result`, unless it is a conflict with the type key. Then sends the result of `build_transfer`
-    /// without that key if a payment of this type has it, and otherwise closes its id as a duplicate.
+    /// with a later key or none if a payment of this type has it, and otherwise closes its id as a duplicate.
     pub async fn handle_type_key(
         &self,
         ledger: &impl Ledger,
-        result: TransferResult,
-        build_transfer: impl FnOnce() -> Transfer,
+        mut result: TransferResult,
+        build_transfer: impl Fn() -> Transfer,
     ) -> Result<TransferResult, Unavailable> {
-        let TransferResult::Conflict(key) = &result else { return Ok(result) };
-        let related_id = key.get_entry().instruction.id;
-        if Some(related_id) != self.derive_type_key(ledger) {
-            return Ok(result);
+        let Some(first_key) = self.derive_type_key(ledger) else { return Ok(result) };
+        let mut sent_key = Some(first_key);
+        for _ in 0..=MAX_KEY_COUNT {
+            if !matches!(&result, TransferResult::Conflict(entry)
+                if Some(entry.get_entry().instruction.id) == sent_key)
+            {
+                return Ok(result);
+            }
+            let mut transfer = build_transfer();
+            transfer.keys.retain(|key| *key != first_key);
+            sent_key = match self.select_type_key(ledger, transfer.id, first_key).await? {
+                KeySelection::Available(key) => key,
+                KeySelection::Duplicate(related_id) => {
+                    transfer = transfer.into_close(CloseReason::Duplicate { related_id });
+                    None
+                }
+            };
+            transfer.keys.extend(sent_key);
+            transfer.is_last_key_shared = sent_key.is_some();
+            result = ledger.submit_transfer(transfer).await;
         }
-        let holder = follow_links(ledger, key.clone()).await?;
-        let holder = holder.get_first_entry().get_entry();
-        let mut transfer = Transfer { is_last_key_shared: false, ..build_transfer() };
-        transfer.keys.retain(|key| *key != related_id);
-        if holder.get_role() != Role::Payment
-            || !self.transaction.shares_element(holder, ledger.get_known_elements())
+        Err(Unavailable)
+    }
+
+    /// Returns the transfer under `id` as a leg of a link. A link is sent only once, so its keys are selected first.
+    /// The legs settle together, so one whose type key is among `earlier_keys` needs none.
+    pub async fn build_leg(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+        earlier_keys: &[TransferId],
+    ) -> Result<Transfer, Unavailable> {
+        let mut transfer = self.build_keyed_transfer(ledger, id);
+        let type_key = self.derive_type_key(ledger).filter(|key| transfer.keys.last() == Some(key));
+        if let Some(first_key) = type_key
+            && let KeySelection::Available(key) =
+                self.select_type_key(ledger, id, first_key).await?
         {
-            transfer = transfer.into_close(CloseReason::Duplicate { related_id });
+            transfer.keys.pop();
+            transfer.keys.extend(key.filter(|_| !earlier_keys.contains(&first_key)));
         }
-        Ok(ledger.submit_transfer(transfer).await)
+        Ok(transfer)
+    }
+
+    async fn select_type_key(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+        first_key: TransferId,
+    ) -> Result<KeySelection, Unavailable> {
+        for key in iter_successive_keys(first_key) {
+            let holder = find_keyed_entry(ledger, ledger.get_member(), key).await?;
+            let Some(holder) = holder.filter(|holder| holder.get_entry().instruction.id != id)
+            else {
+                return Ok(KeySelection::Available(Some(key)));
+            };
+            if holder.get_entry().get_role() != Role::Payment
+                || !self.transaction.shares_element(holder.get_entry(), ledger.get_known_elements())
+            {
+                return Ok(KeySelection::Duplicate(key));
+            }
+            if find_latest_entry(ledger, holder).await?.get_outcome() == Outcome::Settled {
+                break;
+            }
+        }
+        Ok(KeySelection::Available(None))
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     requests::EUR,
 };
 
-fn submit_linked(fixture: &Fixture, message: &str, link: MessageLink) -> String {
+pub fn submit_linked(fixture: &Fixture, message: &str, link: MessageLink) -> String {
     fixture.run_session(DEBTOR, async |session| {
         let bytes = message.to_owned().into();
         let mut prepared = PreparedMessage::new(

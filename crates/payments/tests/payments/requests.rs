@@ -373,7 +373,7 @@ fn convert_result(id: Reference, result: &TransferResult) -> TransactionStatus {
     TransactionStatus { is_repeat, is_content_unverified, ..status }
 }
 
-fn format_message(debtor: AccountId, transactions: &[Transaction]) -> String {
+pub fn format_message(debtor: AccountId, transactions: &[Transaction]) -> String {
     let (name, body_name, message_id, is_expired) = match transactions[0] {
         Transaction::Credit(Credit { credit_type, message_id, is_expired, .. }) => {
             let body_name = ["FIToFICstmrCdtTrf", "FICdtTrf"][credit_type as usize];

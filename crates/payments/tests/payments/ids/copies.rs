@@ -2,11 +2,11 @@
 
 use pelham_client::Transfer;
 use pelham_iso20022::{Funding, derive_custom_id};
-use pelham_payments::{Ledger, submit_funding};
+use pelham_payments::{Ledger, message::MessageLink, submit_funding};
 use pelham_types::{
     AccountId, DirectoryEntry,
     IdElement::{self, TransactionId, Uetr},
-    Instruction, OPERATOR, Operation, TransferId,
+    Instruction, OPERATOR, Operation, ReasonCode, TransferId,
 };
 
 use crate::{
@@ -14,11 +14,13 @@ use crate::{
         CAMT056, PACS004, PACS008, add_element, build_message, format_agent, name_original,
     },
     fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, build_submission},
+    links::submit_linked,
     memory::Options,
+    open_payments::submit_transfer,
     requests::{
         Credit, CreditType, EUR, Original, Query,
         Reference::{Order, Tx, Uuid},
-        Request, Return, Transaction,
+        Request, Return, Transaction, format_message,
     },
 };
 
@@ -86,6 +88,59 @@ fn payments_of_one_type_are_no_copies_under_any_two_elements() {
             ],
         );
         assert_eq!(fixture.get_net_paid_amount(), 200, "{elements:?}");
+    }
+}
+
+/// Returns `Credit::new(1)` as a pacs.008 with the `UETR` `number` and no `TxId`.
+fn build_attempt(number: u32) -> Credit {
+    Credit { uetr: Some(Uuid(number)), ..build_minimal_credit(CreditType::Pacs008, Uetr) }
+}
+
+#[test]
+fn a_copy_of_the_other_type_names_no_rejection_once_a_later_attempt_has_settled() {
+    for (failed_count, expected) in
+        [(1, CONFLICT), (3, CONFLICT), (4, "RJCT AM05"), (5, "RJCT AM05")]
+    {
+        let fixture = Fixture::with_elements([Uetr, IdElement::EndToEndId]);
+        for number in 1..=failed_count {
+            let message = format_message(DEBTOR, &[build_attempt(number).into()]);
+            let instrument =
+                "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt";
+            fixture.submit_message(DEBTOR, &message.replace("<IntrBkSttlmAmt", instrument));
+            let id = Uuid(number).derive_id();
+            let first =
+                fixture.access_chain(|x| x.find_entry(DEBTOR, id).unwrap().certified.clone());
+            let rejection = Transfer::new_answer(&first, Some(ReasonCode(*b"AC06")));
+            submit_transfer(&fixture, CREDITOR, rejection);
+        }
+        let copy =
+            build_submission(build_minimal_credit(CreditType::Pacs009, IdElement::EndToEndId));
+        if failed_count == 1 {
+            fixture.assert_answers(DEBTOR, [(copy.clone(), "RJCT AM05 ORIGINAL-RJCT-AC06")]);
+        }
+        let attempt = build_submission(build_attempt(9));
+        let cases = [(attempt.clone(), "ACSC"), (copy, expected), (attempt, "ACSC")];
+        fixture.assert_answers(DEBTOR, cases);
+        assert_eq!(fixture.get_net_paid_amount(), 100);
+    }
+}
+
+#[test]
+fn a_leg_is_a_duplicate_only_of_a_payment_of_the_other_type() {
+    let other_type = build_minimal_credit(CreditType::Pacs009, IdElement::EndToEndId);
+    let message = format_message(DEBTOR, &[build_attempt(2).into(), build_attempt(3).into()]);
+    for (earlier, expected, paid_amount) in [
+        (None, "ACSC, ACSC", 200),
+        (Some(build_attempt(1)), "ACSC, ACSC", 300),
+        (Some(other_type), "RJCT AM05 ORIGINAL-ACSC, RJCT AM05 ORIGINAL-ACSC", 100),
+    ] {
+        let fixture = Fixture::with_elements([Uetr, IdElement::EndToEndId]);
+        earlier.map(|credit| fixture.settle_transaction(DEBTOR, credit));
+        for _ in 0..2 {
+            assert_eq!(submit_linked(&fixture, &message, MessageLink::Transactions), expected);
+        }
+        fixture.execute_request(DEBTOR, &build_submission(other_type));
+        assert_eq!(fixture.get_net_paid_amount(), paid_amount);
     }
 }
 
