@@ -1,6 +1,6 @@
 # A replayed document has other bytes under its `MsgId` after the upgrade
 
-**Found by** a model tester. It is open.
+**Found by** a model tester. Step 4 is fixed, and step 3 has no fix.
 
 **How it shows.** It breaks the promise that one `MsgId` always has the same bytes. Statuses and amounts do not change.
 
@@ -17,13 +17,14 @@ These two causes fit all changed documents in a record of an upgrade under load:
 **Cause.** A streamed document is rendered at each read, and its `MsgId` depends only on its location and member. [The fix for `GrpSts`](bug-group-status.md) changed the rendering for every height.
 Step 4 is the open part of the fix for the first business day: rule version 4 does not certify the height at which that day starts.
 
-The upgrade steps describe the new pacs.002, but warn of a changed replay only for the camt.054.
+**Fix of step 4.** `cutover set` refuses a network's first cut-over until rule version 5 is active. A network that has one keeps its command. Test: `a_first_cutover_needs_rule_version_5`.
 
-**Proposed fix.** Restoring the old report for old heights would restore its wrong `GrpSts`, and a new `MsgId` would make a consumer process a replay twice. So state the exception in the upgrade steps:
+**Why step 3 has no fix.** A replay of an entry that 0.7.0 has streamed can have only one of three forms:
 
-> A replayed pacs.002 of an earlier entry has the new form under its old `MsgId`, and a camt.054 can differ too. Drop repeats by `MsgId` or location, and do not compare their bytes.
-> If the network has no cut-over yet, activate rule version 5 before the first `cutover set`.
+| form | result |
+| --- | --- |
+| the old bytes | repeats the wrong `GrpSts`, which rejects or settles a whole message. It would also reach every new entry until some height, and nothing certifies the height at which a bank replaced its connector |
+| new bytes under a new `MsgId` | a consumer that drops repeats by `MsgId` processes the entry twice |
+| new bytes under the old `MsgId` | only a consumer that compares bytes notices. Statuses and amounts are equal |
 
-The command could also refuse a first `cutover set` under rule version 4.
-
-**Test.** None yet. A golden streamed pacs.002 and camt.054 would show the next such change.
+Only the third gives no wrong answer. The upgrade steps state it. The documents that a cut-over of 0.7.0 has changed had changed before the upgrade.

@@ -5,7 +5,7 @@ use std::{fs::File, path::PathBuf};
 use anyhow::Context;
 use pelham_iso20022::parse_date;
 use pelham_scheme::directory::{DirectoryView, read_entries};
-use pelham_types::{Cutover, Operation, input::parse_deadline};
+use pelham_types::{Configuration, Cutover, Operation, RULE_VERSION_5, input::parse_deadline};
 
 use crate::{exit::Exit, proposal::OperatorArguments, session::ClientArguments};
 
@@ -50,7 +50,18 @@ pub async fn set_cutover(
     CutoverAction::Set { end, operator }: CutoverAction,
 ) -> anyhow::Result<Exit> {
     let session = operator.client.open_operator_session().await?;
+    check_first_cutover(session.get_configuration())?;
     operator.run_operation(&session, Operation::SetCutover(end)).await
+}
+
+/// Rule version 4 records no height at which the first business day starts.
+fn check_first_cutover(configuration: &Configuration) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        configuration.rule_version >= RULE_VERSION_5 || !configuration.cutovers.is_empty(),
+        "under rule version 4, the first cut-over would give all earlier payments a business date, and change \
+         their documents; run `pelham rules activate --rule-version 5` first"
+    );
+    Ok(())
 }
 
 pub async fn run_directory_action(action: DirectoryAction) -> anyhow::Result<Exit> {
@@ -94,6 +105,20 @@ fn parse_cutover(text: &str) -> anyhow::Result<Cutover> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_first_cutover_needs_rule_version_5() {
+        let bounds = pelham_types::FaultBounds::from_validator_count(4).unwrap();
+        let network =
+            pelham_types::development::DevelopmentNetwork::generate(bounds, &mut rand::rng());
+        let mut configuration = Configuration::from_genesis(&network.genesis);
+        for (rule_version, is_allowed) in [(RULE_VERSION_5, true), (4, false)] {
+            configuration.rule_version = rule_version;
+            assert_eq!(check_first_cutover(&configuration).is_ok(), is_allowed);
+        }
+        configuration.cutovers = vec![parse_cutover("2027-01-04T18:00:00Z").unwrap()];
+        check_first_cutover(&configuration).unwrap();
+    }
 
     #[test]
     fn a_cutover_ends_the_day_of_its_local_date() {
