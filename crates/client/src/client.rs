@@ -380,6 +380,11 @@ impl Client {
         self.reader.has_entry(id, self.submitter.get_result_height()).await
     }
 
+    /// Returns the members that have an entry with `id`, on the same word as [`Self::has_entry`].
+    pub async fn list_debtors(&self, id: TransferId) -> Result<Vec<AccountId>, ReadError> {
+        self.reader.list_debtors(id, self.submitter.get_result_height()).await
+    }
+
     /// Returns all balances after the block at `height`, or after the newest block.
     pub async fn get_balances(
         &self,

@@ -15,7 +15,7 @@ use pelham_types::{
     client_protocol::{
         BlockEntries, ClientRequest, Cursor, HEIGHT_WAIT, MAX_PADDING_BYTES, MAX_PAGE_BLOCKS,
         MAX_PAGE_ENTRIES, MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS, MAX_PRESENCE_IDS,
-        MAX_SELECTED_HEIGHTS, Refusal, ServerMessage,
+        MAX_PRESENCE_PAIRS, MAX_SELECTED_HEIGHTS, Refusal, ServerMessage,
     },
     peer_protocol::PeerRequest,
 };
@@ -146,6 +146,22 @@ impl Gateway {
                 let sequences =
                     self.store.find_sequences(member, &ids).map_err(report_store_error)?;
                 let has_entry = sequences.iter().map(Option::is_some).collect();
+                ServerMessage::Presence { has_entry, certified_height }
+            }
+            ClientRequest::MemberPresence { ids, member_count, .. } => {
+                let width = usize::from(member_count);
+                if ids.is_empty() || ids.len() * width > MAX_PRESENCE_PAIRS {
+                    let limit = format!("ids times member_count must be 1 to {MAX_PRESENCE_PAIRS}");
+                    return Err(Refusal::Invalid(limit));
+                }
+                let mut has_entry = vec![false; ids.len() * width];
+                for debtor in (0..member_count).map(AccountId) {
+                    let sequences =
+                        self.store.find_sequences(debtor, &ids).map_err(report_store_error)?;
+                    for (row, sequence) in has_entry.chunks_mut(width).zip(sequences) {
+                        row[usize::from(debtor)] = sequence.is_some();
+                    }
+                }
                 ServerMessage::Presence { has_entry, certified_height }
             }
             ClientRequest::Balances { height, .. } => {
@@ -327,6 +343,7 @@ fn get_required_height(request: &ClientRequest) -> Height {
     match request {
         ClientRequest::Lookup { min_height, .. }
         | ClientRequest::Presence { min_height, .. }
+        | ClientRequest::MemberPresence { min_height, .. }
         | ClientRequest::Account { min_height, .. }
         | ClientRequest::Configuration { min_height, .. } => *min_height,
         ClientRequest::Balances { height, min_height }

@@ -41,6 +41,8 @@ pub const MAX_PRESENCE_IDS: usize = 1024;
 pub const MAX_SELECTED_ENTRIES: usize = 512;
 /// The most heights among them. Each can have a chain of headers to its certificate.
 pub const MAX_SELECTED_HEIGHTS: usize = 16;
+/// The most pairs of an id and a member in one [`ClientRequest::MemberPresence`].
+pub const MAX_PRESENCE_PAIRS: usize = 32 * 1024;
 /// Bounds the memory of a read that waits. Its own, lower limit is checked when it runs.
 const MAX_DECODED_ITEMS: usize = 2048;
 /// The most cursors in one [`ClientRequest::Payloads`].
@@ -183,6 +185,14 @@ pub enum ClientRequest {
     EntriesAt {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_SELECTED_ENTRIES, _>")]
         cursors: Vec<Cursor>,
+    },
+    /// Asks for each of `ids` which of the first `member_count` members have a certified entry with it. Answered by
+    /// `Presence`, with `member_count` values for each id.
+    MemberPresence {
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
+        ids: Vec<TransferId>,
+        member_count: u16,
+        min_height: Height,
     },
 }
 

@@ -2,14 +2,14 @@
 //!
 //! An absence needs answers from f + 2k + 1 validators, and most ids that a bank checks are absent.
 //! So one request asks about many of the member's own ids, and only those that have an entry cost a
-//! look-up of their own.
+//! look-up of their own. A search for an id among all members uses the same batches.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use pelham_types::{
     AccountId, EntryRange, FaultBounds, Height, Receipt, TransferId, ValidatorIndex,
-    client_protocol::{ClientRequest, MAX_PRESENCE_IDS, ServerMessage},
+    client_protocol::{ClientRequest, MAX_PRESENCE_IDS, MAX_PRESENCE_PAIRS, ServerMessage},
 };
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -33,12 +33,19 @@ const MAX_COMMITTEE_AGE: Duration = Duration::from_secs(10);
 /// Requires a new poll. An age of zero would make it a strict one, which is slower.
 const MIN_POLL_AGE: Duration = Duration::from_nanos(1);
 
-/// Receives the height up to which an id is absent, or `None` if it has an entry.
-type Waiter = oneshot::Sender<Result<Option<Height>, ReadError>>;
+/// Receives for each debtor of its scope the height up to which an id is absent, or `None` if it has an entry.
+type Waiter = oneshot::Sender<Result<Vec<Option<Height>>, ReadError>>;
+
+/// The debtors among whose entries a batch searches its ids.
+#[derive(Clone, Copy)]
+enum LookupScope {
+    OwnMember,
+    AllMembers,
+}
 
 pub(super) struct LookupBatcher {
-    /// A task is about to take the ids exactly if there are any.
-    queue: Mutex<Vec<(TransferId, Height, Waiter)>>,
+    /// One for each [`LookupScope`]. A task is about to take the ids exactly if there are any.
+    queues: [Mutex<Vec<(TransferId, Height, Waiter)>>; 2],
     direct_permits: Semaphore,
     receipt_permits: Semaphore,
 }
@@ -61,7 +68,7 @@ impl Default for LookupBatcher {
     fn default() -> Self {
         let [direct_permits, receipt_permits] =
             [MAX_DIRECT_LOOKUPS, MAX_RECEIPT_LOOKUPS].map(Semaphore::new);
-        Self { queue: Mutex::default(), direct_permits, receipt_permits }
+        Self { queues: Default::default(), direct_permits, receipt_permits }
     }
 }
 
@@ -162,7 +169,9 @@ impl Reader {
                     return Ok(found);
                 }
             }
-            if let Some(height) = self.wait_for_batch(id, min_height).await? {
+            if let Some(height) =
+                self.wait_for_batch(LookupScope::OwnMember, id, min_height).await?[0]
+            {
                 return Ok(Lookup::Absent { height });
             }
             let _permit = batcher.receipt_permits.acquire().await;
@@ -179,46 +188,81 @@ impl Reader {
         id: TransferId,
         min_height: Height,
     ) -> Result<bool, ReadError> {
+        Ok(self.find_absences(LookupScope::OwnMember, id, min_height).await?[0].is_none())
+    }
+
+    /// Returns the members that have an entry with `id`, without reading those entries.
+    pub async fn list_debtors(
+        self: &Arc<Self>,
+        id: TransferId,
+        min_height: Height,
+    ) -> Result<Vec<AccountId>, ReadError> {
+        let absences = self.find_absences(LookupScope::AllMembers, id, min_height).await?;
+        Ok((0..).zip(absences).filter(|(_, x)| x.is_none()).map(|(x, _)| AccountId(x)).collect())
+    }
+
+    async fn find_absences(
+        self: &Arc<Self>,
+        scope: LookupScope,
+        id: TransferId,
+        min_height: Height,
+    ) -> Result<Vec<Option<Height>>, ReadError> {
         let deadline = self.get_deadline() + COLLECTION_TIME * 2;
-        let result = timeout_at(deadline, self.wait_for_batch(id, min_height)).await;
-        Ok(result.map_err(|_| self.build_timeout_error("too few validators answered"))??.is_none())
+        let result = timeout_at(deadline, self.wait_for_batch(scope, id, min_height)).await;
+        result.map_err(|_| self.build_timeout_error("too few validators answered"))?
     }
 
     async fn wait_for_batch(
         self: &Arc<Self>,
+        scope: LookupScope,
         id: TransferId,
         min_height: Height,
-    ) -> Result<Option<Height>, ReadError> {
+    ) -> Result<Vec<Option<Height>>, ReadError> {
         let (waiter, verdict) = oneshot::channel();
         {
-            let mut queue = self.lookup_batcher.queue.lock();
+            let mut queue = self.lookup_batcher.queues[scope as usize].lock();
             if queue.is_empty() {
-                tokio::spawn(Arc::clone(self).run_batches());
+                tokio::spawn(Arc::clone(self).run_batches(scope));
             }
             queue.push((id, min_height, waiter));
         }
         verdict.await.unwrap_or_else(|_| Err(self.build_timeout_error("the runtime is stopping")))
     }
 
-    async fn run_batches(self: Arc<Self>) {
+    async fn run_batches(self: Arc<Self>, scope: LookupScope) {
         sleep(COLLECTION_TIME).await;
-        let mut queue = std::mem::take(&mut *self.lookup_batcher.queue.lock());
+        let mut queue = std::mem::take(&mut *self.lookup_batcher.queues[scope as usize].lock());
+        let width = match scope {
+            LookupScope::OwnMember => 1,
+            LookupScope::AllMembers => self.endpoint.get_configuration().members.len(),
+        };
+        let max_id_count = (MAX_PRESENCE_PAIRS / width).clamp(1, MAX_PRESENCE_IDS);
         while !queue.is_empty() {
-            let batch = queue.split_off(queue.len().saturating_sub(MAX_PRESENCE_IDS));
+            let batch = queue.split_off(queue.len().saturating_sub(max_id_count));
             let min_height = batch.iter().map(|item| item.1).max().unwrap_or(0);
             let min_height = self.get_min_height(ReadOptions { min_height, validator: None });
-            let result = self.find_ids(batch.iter().map(|item| item.0).collect(), min_height).await;
+            let ids = batch.iter().map(|item| item.0).collect();
+            let request = match scope {
+                LookupScope::OwnMember => ClientRequest::Presence { ids, min_height },
+                LookupScope::AllMembers => {
+                    ClientRequest::MemberPresence { ids, member_count: width as u16, min_height }
+                }
+            };
+            let result = self.find_ids(&request, batch.len() * width, min_height).await;
             for (index, (_, _, waiter)) in batch.into_iter().enumerate() {
-                waiter.send(result.as_ref().map(|x| x[index]).map_err(ReadError::clone)).ok();
+                let row = result.as_ref().map(|x| x[index * width..][..width].to_vec());
+                waiter.send(row.map_err(ReadError::clone)).ok();
             }
             queue.retain(|item| !item.2.is_closed());
         }
     }
 
-    /// Returns for each of `ids` the height up to which it is absent, or `None` if it has an entry.
+    /// Returns for each of the `id_count` pairs of debtor and id in `request` the height up to which it is absent, or
+    /// `None` if it has an entry.
     async fn find_ids(
         &self,
-        ids: Vec<TransferId>,
+        request: &ClientRequest,
+        id_count: usize,
         min_height: Height,
     ) -> Result<Vec<Option<Height>>, ReadError> {
         self.poll_ahead(MAX_COMMITTEE_AGE).await?;
@@ -226,7 +270,7 @@ impl Reader {
         loop {
             let (keys, rule) = (self.list_validator_keys(), self.get_claim_rule());
             let PresenceClaims { claim_count, present_counts, lowest_height } =
-                self.collect_presence(ids.clone(), min_height, &rule).await?;
+                self.collect_presence(request.clone(), id_count, min_height, &rule).await?;
             // Fewer claims of an absence suffice only if none is from a replaced validator.
             if present_counts.iter().any(|&x| is_absent(x) && claim_count - x < rule.count) {
                 Box::pin(self.poll_validators(MIN_POLL_AGE, self.get_deadline())).await?;
@@ -241,14 +285,15 @@ impl Reader {
         }
     }
 
-    /// Collects at least `required_count` claims, and more until they decide each of `ids`.
+    /// Collects at least `required_count` claims, and more until they decide each id of `request`.
     async fn collect_presence(
         &self,
-        ids: Vec<TransferId>,
+        request: ClientRequest,
+        id_count: usize,
         min_height: Height,
         &ClaimRule { count: required_count, ref added, .. }: &ClaimRule,
     ) -> Result<PresenceClaims, ReadError> {
-        let (id_count, bounds) = (ids.len(), self.endpoint.network.bounds);
+        let bounds = self.endpoint.network.bounds;
         let absence_count = self.limit_to_quorum(count_required_claims(bounds));
         let verify = |response| match response {
             ServerMessage::Presence { has_entry, certified_height }
@@ -258,8 +303,7 @@ impl Reader {
             }
             _ => ready(Err(InvalidResponse::Mismatch)),
         };
-        let mut fetch =
-            self.start_fetch_with_added(ClientRequest::Presence { ids, min_height }, None, added);
+        let mut fetch = self.start_fetch_with_added(request, None, added);
         let (mut present_counts, mut lowest_height) = (vec![0; id_count], Height::MAX);
         while fetch.answered.len() < required_count
             || !is_decided(&present_counts, fetch.answered.len(), bounds, absence_count)

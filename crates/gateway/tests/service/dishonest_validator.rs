@@ -148,6 +148,28 @@ async fn lookup_cannot_be_made_absent_or_substituted() {
     }
 }
 
+#[tokio::test]
+async fn member_presence_names_each_debtor_of_an_id() {
+    let (fixture, _) = start_with_history().await;
+    fixture.certify_block(vec![fixture.generate_bundle(AccountId(2), 8)]);
+    let get_entries = |height| fixture.chain.lock().get_block(height).entries.clone();
+    let entries = Vec::from_iter((1..=LAST_HEIGHT + 1).flat_map(get_entries));
+    fixture.set_mutation(|message| {
+        if let ServerMessage::Presence { has_entry, .. } = message {
+            has_entry.iter_mut().for_each(|value| *value = !*value);
+        }
+    });
+    let client = fixture.create_client(AccountId(0));
+    let mut searches = JoinSet::new();
+    for id in entries.iter().map(|entry| entry.instruction.id).chain([TransferId::max()]) {
+        let holders = entries.iter().filter(|entry| entry.instruction.id == id);
+        let (client, expected) =
+            (client.clone(), Vec::from_iter(holders.map(|entry| entry.debtor)));
+        searches.spawn(async move { assert_eq!(client.list_debtors(id).await.unwrap(), expected) });
+    }
+    searches.join_all().await;
+}
+
 /// A batch would wait 10 ms and ask a quorum, which limits 16 connections to 1,300 look-ups a second.
 #[tokio::test]
 async fn sixteen_concurrent_lookups_of_present_ids_wait_for_no_batch() {
