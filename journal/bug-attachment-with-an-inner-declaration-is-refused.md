@@ -1,6 +1,6 @@
 # An XML attachment with `<?xml` inside it can be refused
 
-**Found by** a model tester of [the fix for a second declaration](bug-attachment-boundaries.md), which caused it. It is open.
+**Found by** a model tester of [the fix for a second declaration](bug-attachment-boundaries.md), which caused it.
 
 **Steps.** Send EUR 1.00 to `/v1/transfers` with one of these in `payload_base64`:
 
@@ -13,6 +13,7 @@ The creditor's stream uses the same check, so by the code it also withholds such
 
 **Cause.** `may_state_amount` reads an encoding after every `<?xml`. It takes `<?xml-stylesheet` for a declaration, finds `encoding` inside an attribute's value, and reads the escaped label as `UTF-8\`.
 
-**Proposed fix.** Require white space after `<?xml`, and `=` after `encoding`. Ignore a label that is no XML `EncName`, because no parser would obey it. The third payload may stay refused, since a reader of the inner document would use that encoding.
+**Fix.** Only the leading declaration counts, and those after an `AppHdr`, at which some readers split a payload. A declaration needs white space after `<?xml`, and its label an `=` and a quote. The bytes are still read only as UTF-8.
+All three payloads settle. A quoted document reaches its reader as decoded text, so its label has no effect. One with an unknown label stays refused only after an `AppHdr`.
 
-**Test.** None yet.
+**Test.** `a_payload_that_may_state_another_amount_is_withheld`.

@@ -1,6 +1,6 @@
 # A changed link document gets the result of the earlier link
 
-**Found by** a model tester of [the fix for links after a directory change](bug-link-after-a-directory-change.md), which caused the first case and widened the second. It is open.
+**Found by** a model tester of [the fix for links after a directory change](bug-link-after-a-directory-change.md), which caused the first case and widened the second.
 
 **Steps.** Start a cluster of four, and add the directory entry `SAVEZZ00,Bank,1,,,`. The directory then never changes. A link has two legs of EUR 100.00: member 0 pays 2, and member 2 pays 3.
 
@@ -23,7 +23,9 @@ Up to step 2, both showed in two of two runs. No money moves twice.
 **Cause.** `has_certified_legs` only checks that each transaction is a leg of some link, and compares nothing with the document.
 The comparison in `own_legs.rs` accepts any member as the former creditor of another debtor's leg to an indirect participant, whether or not that bank has ever moved.
 
-**Proposed fix.** For a refused document, compare the link's digest as `/v1/links` does, with only the unresolved creditors free. For another debtor's leg, accept only the members of the named bank's periods.
-An undated move leaves no period, so there the answer should give the certified creditor and say that it was not compared.
+**Fix.** One comparison serves `/v1/links`, a message's `legs` and the commands. A document is a repeat only if the certified digest follows from it, with each creditor replaced by a member that has had an entry for the named bank. [Tombstones](directory-tombstones.md) supply those members after an undated move. A message's transactions must also be exactly the document's own legs.
 
-**Test.** None yet.
+**Limits.** Under rule version 4 a removal leaves no tombstone. There a bank that the directory lacks may have had any member, because a 400 for a settled link would be worse. And a retry gets `conflict`, with the leg's outcome, if another debtor's creditor has moved without dates.
+The digest covers members and not names, so a change to another bank of the same member, or of a former one, cannot be detected.
+
+**Tests.** `a_corrected_creditor_that_has_never_moved_is_a_conflict` and `a_refused_document_has_certified_legs_only_if_it_is_that_link`.

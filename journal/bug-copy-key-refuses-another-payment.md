@@ -9,6 +9,6 @@ The new attempt of a rejected instant payment got AM05 too.
 **Fix.** If another payment has the key, the client leaves the id unused. The holder's entry shows which element gave its id. With the same element the payment is sent again without the key, and otherwise its id is closed as a duplicate.
 The first entry of a key is final, so all connectors decide alike. A look-up before the submission would miss a holder in the same message.
 
-**Cost.** Such a payment takes two submissions and a look-up. A copy of the other type names the first of the equal payments. A link's leg is still a duplicate of an equal payment of its own type, because a link is sent once.
+**Cost.** Such a payment takes two submissions and a look-up. A copy of the other type named the first of the equal payments, and a link's leg stayed a duplicate of one. [Successive keys](bug-copy-names-a-rejected-original.md) fix both.
 
 **Test.** `payments_of_one_type_are_no_copies_under_any_two_elements`.

@@ -1,6 +1,6 @@
 # A copy of a settled payment gets `ORIGINAL-RJCT`
 
-**Found by** a model tester of [the shared type key](bug-copy-key-refuses-another-payment.md), which made it possible. Before that fix, step 3 was refused. It is open.
+**Found by** a model tester of [the shared type key](bug-copy-key-refuses-another-payment.md), which made it possible. Before that fix, step 3 was refused.
 
 **Steps.** Start a cluster of four with `--unregistered`. Member 0 registers `UETR` for pacs.008 and `EndToEndId` for pacs.009. Each message below pays member 1 EUR 100.00, with the `EndToEndId` `RENT`, today's `IntrBkSttlmDt` and no `TxId`.
 
@@ -14,7 +14,17 @@ It showed in two of two runs. Without steps 1 and 2, the copy gets `ORIGINAL-ACS
 
 **Cause.** The first attempt keeps the type key. `handle_type_key` sends the second without any such key, so nothing leads from the copy to it.
 
-**Proposed fix.** Number the type key, like a return's slots: a payment whose key is held by one of its own type takes the next number. A copy follows the numbers, and names a settled or open holder before a rejected one.
-A smaller fix is to omit `ORIGINAL-RJCT` for a type key, and to say that a later attempt may have settled.
+**Fix.** The type key has three successors. A payment whose key is held by its own type takes the next one, unless a holder has settled. `follow_links` passes a holder that has failed, so the copy, its resend and a pacs.028 all name the first attempt that has not failed. If all four have failed, the answer names no original.
+A link is sent only once, so its legs select their keys by look-ups first. Before, a leg got AM05 if an equal payment of its own type existed, or was in the same link.
 
-**Test.** None yet.
+| other option | why not |
+| --- | --- |
+| unlimited successors | n concurrent equal payments would take n commits |
+| no original for any type key | the close of a copy does not tell a type key from another, so a pacs.028 would still name the rejection |
+| a link without the key, after a look-up | a concurrent copy of the other type would pay again |
+
+**Cost.** One more look-up for a conflict with a failed payment, and one for each leg that has a type key.
+
+**Still open.** A leg gets AM05 if an equal payment of its type is certified between that look-up and the link. The ledger fails a link for good if it skips one leg's group, so the leg cannot be sent again with another key.
+
+**Tests.** `a_copy_of_the_other_type_names_no_rejection_once_a_later_attempt_has_settled` and `a_leg_is_a_duplicate_only_of_a_payment_of_the_other_type`.

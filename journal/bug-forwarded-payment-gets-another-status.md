@@ -12,11 +12,6 @@ and named that member's indirect participant. The creditor got ACSC, while the r
 **The search is slow.** With 120 accounts, on a machine with a load average of over 100, it answered about 22 payments a second: 2,487 of 3,000 instant payments expired. With the member in `InstdAgt`, all took 0.6 s.
 Every answer to an indirect participant made that search. So that part is undone: a reservation whose sender the directory has only for other members is withheld again, and an answer to a sender searches only the members of its periods.
 
-**Still open.**
-
-- A message that names only `OrgnlTxRef/DbtrAgt`, and no location, still searches all members. Without that, a forwarded payment is either withheld or unsafe.
-  The creditor could instead write a marker for each forwarded reservation before it delivers the payload, and search only if a stated id has one. I did not try that: each stream would wait for a certificate at any debtor's will, and a reader would have to sign.
-  Test: `known_issue_an_answer_by_the_debtor_bank_reads_an_id_of_each_member`.
-- An undated move withholds the payload of a payment that has not settled, if its sender is the participant. Test: `known_issue_an_undated_move_withholds_an_unpaid_payload_without_an_instructing_member`.
+Two bugs stayed open, and were fixed later: [the search's cost](bug-answer-searches-each-member.md) for a message that names only `OrgnlTxRef/DbtrAgt`, and [the payload after an undated move](directory-tombstones.md).
 
 **Tests:** `answer_selection.rs` and `payloads.rs` in `crates/payments/tests/payments`.

@@ -23,7 +23,7 @@
 | one look-up of the named member's id when the payload is checked | a second dishonest bank can use that id afterwards |
 | skipping the sender if the configuration is newer than the entry | any member can change the configuration, by rotating its key |
 
-**Still open.** A two-phase payment that has not settled loses its payload if its only sender becomes a member and has no directory entry of the debtor. An answer to that sender would now reach the new member.
+**Still open.** A two-phase payment that has not settled loses its payload if its only sender becomes a member and has no directory entry or [tombstone](directory-tombstones.md) of the debtor. An answer to that sender would now reach the new member, and could get the status of its payment. `/v1/iso20022` refuses such a sender, so only an attached message can have it.
 A payload of 0.7.0 in which a parser can really read another amount stays withheld: nothing tells it from an attack.
 
 **Tests:** `payloads.rs` and `answer_selection.rs` in `crates/payments/tests/payments`.

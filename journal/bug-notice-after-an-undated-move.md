@@ -10,4 +10,4 @@
 
 **Tests.** `a_notice_keeps_its_status_after_an_undated_move_and_still_reaches_another_bank`.
 
-**What stays open.** A notice is delivered again if its receiver has become a member since.
+A notice was still delivered again if its receiver had become a member since. Now any entry or [tombstone](directory-tombstones.md) of its receiver causes that search.

@@ -8,4 +8,4 @@
 
 **Test.** `a_copy_in_flight_never_settles_after_a_rejection_by_the_directory`.
 
-**What stays open.** The operators can delete an entry, which leaves no trace in the configuration, and validators serve only the newest one. A connector therefore keeps the last 8 directories that it has seen, which `messages_reach_an_indirect_participant_through_its_member` tests. But a command, or a connector that has started since, still gives a plain resend CNOR or AG01 while a copy is in flight; its resolution is right. I considered three complete fixes. Closing the id after every CNOR uses up the `UETR` of each misspelled BIC, which `a_refusal_that_no_directory_could_have_prevented_leaves_the_id_unused` forbids. PDNG for 10 minutes after any change of the configuration delays most refusals in a large network, and a copy with a deadline lives longer. The real fix is a ledger rule that keeps a deleted entry with its last height. Test: `known_issue_a_new_process_rejects_a_copy_in_flight_whose_directory_entry_is_deleted`.
+**What stays open.** The operators can delete an entry, which leaves no trace in the configuration, and validators serve only the newest one. A connector therefore keeps the last 8 directories that it has seen, which `messages_reach_an_indirect_participant_through_its_member` tests. But a command, or a connector that has started since, still gives a plain resend CNOR or AG01 while a copy is in flight; its resolution is right. I considered three complete fixes. Closing the id after every CNOR uses up the `UETR` of each misspelled BIC, which `a_refusal_that_no_directory_could_have_prevented_leaves_the_id_unused` forbids. PDNG for 10 minutes after any change of the configuration delays most refusals in a large network, and a copy with a deadline lives longer. The real fix is a ledger rule that keeps a deleted entry with its last height. [Tombstones](directory-tombstones.md) are that rule, so this is open only under rule version 4.

@@ -70,6 +70,8 @@ pub struct Routing<'a> {
     pub(crate) business_date: Option<u32>,
     /// Whether an entry precedes every account, as it did before its bank became a member.
     pub(crate) prefers_entries: bool,
+    /// The tombstones that route their banks again.
+    pub(crate) restored_entries: &'a [&'a DirectoryEntry],
 }
 
 impl<'a> Routing<'a> {
@@ -77,7 +79,13 @@ impl<'a> Routing<'a> {
     pub fn new(configuration: &'a Configuration, now_ms: u64) -> Self {
         let has_directory = !configuration.directory.is_empty();
         let business_date = has_directory.then(|| configuration.get_business_date(now_ms));
-        Self { configuration, time_ms: now_ms, business_date, prefers_entries: false }
+        Self {
+            configuration,
+            time_ms: now_ms,
+            business_date,
+            prefers_entries: false,
+            restored_entries: &[],
+        }
     }
 
     /// Returns the Unix time at which the business date has opened, or 0 if the directory is empty.
@@ -103,14 +111,23 @@ impl<'a> Routing<'a> {
     }
 
     pub(crate) fn find_entry(self, identifier: &str) -> Option<&'a DirectoryEntry> {
-        self.configuration.directory.find_entry(identifier, self.business_date?)
+        let (directory, business_date) = (&self.configuration.directory, self.business_date?);
+        let mut restored_entries = self.restored_entries.iter().copied();
+        (restored_entries.find(|entry| directory.iter_history(identifier).any(|x| x == *entry)))
+            .or_else(|| directory.find_entry(identifier, business_date))
     }
 }
 
 /// Ignores the directory.
 impl<'a> From<&'a Configuration> for Routing<'a> {
     fn from(configuration: &'a Configuration) -> Self {
-        Self { configuration, time_ms: 0, business_date: None, prefers_entries: false }
+        Self {
+            configuration,
+            time_ms: 0,
+            business_date: None,
+            prefers_entries: false,
+            restored_entries: &[],
+        }
     }
 }
 
@@ -327,13 +344,21 @@ impl Agents {
         &self,
         configuration: &'a Configuration,
     ) -> impl Iterator<Item = &'a DirectoryEntry> {
+        self.iter_history(configuration).filter(|entry| !entry.is_tombstone())
+    }
+
+    /// Like [`Self::iter_periods`], with the tombstones.
+    pub fn iter_history<'a>(
+        &self,
+        configuration: &'a Configuration,
+    ) -> impl Iterator<Item = &'a DirectoryEntry> {
         let agents = self
             .senders
             .iter()
             .chain(&self.receivers)
             .chain(&self.chain)
             .chain(&self.previous_agents);
-        agents.flat_map(|agent| agent.iter_periods(configuration))
+        agents.flat_map(|agent| agent.iter_history(configuration))
     }
 
     /// Returns the agent after the signer. A signer that is not in the chain follows `DbtrAgt`, and
@@ -452,12 +477,20 @@ impl Institution {
         &self,
         configuration: &'a Configuration,
     ) -> impl Iterator<Item = &'a DirectoryEntry> {
+        self.iter_history(configuration).filter(|entry| !entry.is_tombstone())
+    }
+
+    /// Like [`Self::iter_periods`], with the tombstones.
+    pub fn iter_history<'a>(
+        &self,
+        configuration: &'a Configuration,
+    ) -> impl Iterator<Item = &'a DirectoryEntry> {
         let system_and_id = self.clearing_system.as_ref().zip(self.clearing_id.as_ref());
         let qualified = system_and_id
-            .map(|(system, id)| configuration.directory.iter_periods(&format!("{system}/{id}")));
+            .map(|(system, id)| configuration.directory.iter_history(&format!("{system}/{id}")));
         let identifiers = self.bic.iter().chain(&self.clearing_id);
         identifiers
-            .flat_map(|x| configuration.directory.iter_periods(x))
+            .flat_map(|x| configuration.directory.iter_history(x))
             .chain(qualified.into_iter().flatten())
     }
 

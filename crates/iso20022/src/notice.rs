@@ -1,7 +1,7 @@
 //! A message that goes to another member and moves no money.
 
 use pelham_crypto::Digest;
-use pelham_types::{AccountId, MAX_PAYLOAD_BYTES, input::is_placeholder};
+use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, input::is_placeholder};
 
 use crate::{
     MessageError, OriginalPayment, Reason, Rejection,
@@ -94,6 +94,12 @@ impl Notice {
             agents: Agents::parse_other(&envelope),
             name: envelope.name,
         })
+    }
+
+    /// Returns whether the directory has, or has had, an entry for a bank from which the receiver follows.
+    pub fn may_have_indirect_receiver(&self, configuration: &Configuration) -> bool {
+        let mut receivers = self.agents.get_receivers().into_iter().flatten();
+        receivers.any(|agent| agent.iter_history(configuration).next().is_some())
     }
 
     /// Checks that `signer` is the assigner, and returns the assignee.

@@ -219,6 +219,18 @@ impl Transaction {
         periods.next().map_or(0, |_| routing.get_start_ms())
     }
 
+    /// Returns whether the transaction describes a payment once one or two removed entries of its banks are restored.
+    pub fn is_routed_by_removed_entries(&self, routing: Routing, signer: AccountId) -> bool {
+        let history = self.agents.iter().flat_map(|x| x.iter_history(routing.configuration));
+        let mut tombstones = Vec::from_iter(history.filter(|entry| entry.is_tombstone()));
+        tombstones.sort_by_key(|entry| (&entry.identifier, entry.member));
+        tombstones.dedup();
+        let mut pairs = tombstones.iter().flat_map(|x| tombstones.iter().map(move |y| [*x, *y]));
+        pairs.any(|pair| {
+            self.resolve_payment(Routing { restored_entries: &pair, ..routing }, signer).is_ok()
+        })
+    }
+
     /// Returns one payment for each member that a return's agents have named up to the date of `routing`.
     pub fn list_former_payments(&self, routing: Routing, signer: AccountId) -> Vec<Payment> {
         let (true, Ok(agents)) = (self.is_return(), &self.agents) else { return Vec::new() };

@@ -72,6 +72,15 @@ pub trait Ledger: Sync {
         min_height: Height,
     ) -> impl Future<Output = Result<Option<CertifiedEntry>, Unavailable>> + Send;
 
+    /// Like [`Client::has_entry`](pelham_client::Client::has_entry).
+    fn has_entry(&self, id: TransferId) -> impl Future<Output = Result<bool, Unavailable>> + Send;
+
+    /// Like [`Client::list_debtors`](pelham_client::Client::list_debtors).
+    fn list_debtors(
+        &self,
+        id: TransferId,
+    ) -> impl Future<Output = Result<Vec<AccountId>, Unavailable>> + Send;
+
     /// Like [`Client::wait_for_completion`](pelham_client::Client::wait_for_completion).
     fn wait_for_completion(
         &self,

@@ -557,6 +557,14 @@ impl Ledger for Submission {
         })
     }
 
+    async fn has_entry(&self, id: TransferId) -> Result<bool, Unavailable> {
+        self.run_read(1, || self.get_client().has_entry(id)).await
+    }
+
+    async fn list_debtors(&self, id: TransferId) -> Result<Vec<AccountId>, Unavailable> {
+        self.run_read(1, || self.get_client().list_debtors(id)).await
+    }
+
     async fn wait_for_completion(
         &self,
         first: &CertifiedEntry,

@@ -59,14 +59,15 @@ impl DirectoryView {
         let format_limit = |&(code, amount): &(_, i64)| {
             (format!("{code}"), configuration.find_display_currency(code).format_amount(amount))
         };
-        let participants = entries.iter().map(|entry| Participant {
-            identifier: entry.identifier.clone(),
-            name: entry.name.clone(),
-            member: entry.member.0,
-            first_date: format_date(entry.first_date),
-            last_date: entry.last_date.map(format_date),
-            payment_limits: entry.payment_limits.iter().map(format_limit).collect(),
-        });
+        let participants =
+            entries.iter().filter(|entry| !entry.is_tombstone()).map(|entry| Participant {
+                identifier: entry.identifier.clone(),
+                name: entry.name.clone(),
+                member: entry.member.0,
+                first_date: format_date(entry.first_date),
+                last_date: entry.last_date.map(format_date),
+                payment_limits: entry.payment_limits.iter().map(format_limit).collect(),
+            });
         Self { participants: participants.collect() }
     }
 }

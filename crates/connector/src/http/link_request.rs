@@ -5,7 +5,9 @@ use std::collections::HashMap;
 use futures_util::future::try_join_all;
 use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::Routing;
-use pelham_payments::{Ledger, LinkDocument, TransferList, Unavailable, message::MessageLink};
+use pelham_payments::{
+    Ledger, LinkDocument, OwnLegs, TransferList, Unavailable, message::MessageLink,
+};
 use pelham_types::{AccountId, Configuration, MAX_LINK_LEGS, TransferId};
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -77,15 +79,7 @@ pub async fn find_earlier_link(
     let (configuration, member) = (ledger.get_configuration(), ledger.get_member());
     let LinkRequest { legs, timeout_ms } = run_cpu_job(body.len(), || parse_json(body).ok())?;
     let parse_legs = |payload_lengths: &HashMap<TransferId, usize>| {
-        let convert: LegConverter = &|request, debtor| {
-            let mut forms = request.list_retry_forms(&configuration, debtor);
-            forms.sort_by_key(|x| {
-                debtor == member && payload_lengths.get(&x.id) != Some(&x.payload.len())
-            });
-            forms.into_iter().next().ok_or_else(|| String::new().into())
-        };
-        let document = build_link_document(&configuration, member, &legs, timeout_ms, convert);
-        document.ok()?.into_own_legs(member).ok()
+        build_retry_legs(&configuration, member, &legs, timeout_ms, payload_lengths)
     };
     let ids = Vec::from_iter(parse_legs(&HashMap::new())?.get_transfers().iter().map(|leg| leg.id));
     let lookups = Vec::from_iter(ids.iter().map(|id| ledger.find_entry(member, *id, 0)));
@@ -98,6 +92,35 @@ pub async fn find_earlier_link(
         Err(Unavailable) => vec![TransferResult::Unknown; ids.len()],
     };
     Some(ids.into_iter().zip(results).collect())
+}
+
+/// Returns the own legs of the link `body` as an earlier directory may have resolved them. They must not be sent.
+pub fn parse_retry_legs(
+    configuration: &Configuration,
+    member: AccountId,
+    body: &[u8],
+) -> Option<OwnLegs> {
+    let LinkRequest { legs, timeout_ms } = parse_json(body).ok()?;
+    build_retry_legs(configuration, member, &legs, timeout_ms, &HashMap::new())
+}
+
+/// Of the forms of each own leg, prefers the one whose payload has the length in `payload_lengths`.
+pub(super) fn build_retry_legs(
+    configuration: &Configuration,
+    member: AccountId,
+    legs: &[LegRequest],
+    timeout_ms: Option<u32>,
+    payload_lengths: &HashMap<TransferId, usize>,
+) -> Option<OwnLegs> {
+    let convert: LegConverter = &|request, debtor| {
+        let mut forms = request.list_retry_forms(configuration, debtor);
+        forms.sort_by_key(|x| {
+            debtor == member && payload_lengths.get(&x.id) != Some(&x.payload.len())
+        });
+        forms.into_iter().next().ok_or_else(|| String::new().into())
+    };
+    let document = build_link_document(configuration, member, legs, timeout_ms, convert);
+    document.ok()?.into_own_legs(member).ok()
 }
 
 /// Returns the link in `body`, which is as for [`parse_link`], for a message of `member`.
@@ -155,8 +178,9 @@ fn build_link_document(
             unresolved_ids: error.unresolved_ids.map(|_| Vec::new()),
         })
     };
-    let legs = legs.iter().enumerate().map(parse_leg).collect::<Result<_, _>>()?;
-    Ok(LinkDocument::new(legs, timeout_ms)?)
+    let transfers = legs.iter().enumerate().map(parse_leg).collect::<Result<_, _>>()?;
+    let names = legs.iter().map(|leg| &*leg.creditor.0);
+    Ok(LinkDocument::new(transfers, timeout_ms)?.with_creditor_names(configuration, names))
 }
 
 impl LegRequest {

@@ -29,7 +29,7 @@ use super::{
     error::ApiError,
     extract::{Query, parse_json},
     funding::add_approval,
-    link_request::{LegRequest, build_message_link},
+    link_request::{LegRequest, build_message_link, build_retry_legs},
     openapi::Binary,
     request_log::RequestRecord,
     scope::Scope,
@@ -317,7 +317,7 @@ async fn settle_message(
     run_uncancelable(permits, settlement).await
 }
 
-/// Returns `None` if the directory refuses `legs`, and the transactions of `message` are already certified as legs.
+/// Returns `None` if the directory refuses `legs`, and the transactions of `message` are already certified as those legs.
 async fn resolve_link(
     service: &Service,
     terms: Terms,
@@ -343,9 +343,13 @@ async fn resolve_link(
     if !parse(&configuration).is_err_and(|error| error.unresolved_ids.is_some()) {
         return Err(refusal);
     }
+    let Some(legs) = build_retry_legs(&configuration, member, &legs, None, &Default::default())
+    else {
+        return Err(refusal);
+    };
     let routing = get_routing(&service.client, &configuration);
     let message = run_cpu_job(message.len(), || PreparedMessage::new(routing, member, message));
-    match message.has_certified_legs(&service.settler.begin_submission()).await {
+    match message.has_certified_legs(&service.settler.begin_submission(), &legs).await {
         Ok(true) => Ok(None),
         Ok(false) => Err(refusal),
         Err(Unavailable) => Err(ApiError::from_unavailable(

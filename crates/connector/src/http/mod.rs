@@ -45,7 +45,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use admission::DEFAULT_MAX_PENDING_TRANSFERS;
 use axum::{Router, http::StatusCode, middleware::from_fn_with_state};
-pub use link_request::{find_earlier_link, parse_link, parse_message_link};
+pub use link_request::{find_earlier_link, parse_link, parse_message_link, parse_retry_legs};
 pub use openapi::build_openapi_document;
 use pelham_client::Client;
 use pelham_payments::{MAX_CONFIGURATION_AGE, Settler};

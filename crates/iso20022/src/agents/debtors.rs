@@ -2,7 +2,7 @@
 //!
 //! An id is unique only for its debtor, so an answer that reaches another member could select another payment.
 //! The two are read at different times and by different members' rules, so neither side resolves an agent to one
-//! member. An answer to a sender searches each that has one of its identifiers on any date, and a payment whose sender
+//! member. An answer to a sender searches each that has one of its identifiers on any date or in a removed entry, and a payment whose sender
 //! would then miss it is withheld. Any member may forward a payment of another bank, so an answer that names only
 //! the debtor's bank searches all members.
 
@@ -33,9 +33,9 @@ impl Agents {
         })
     }
 
-    /// Returns whether the debtor's bank of this payment stands only for other members than that of `entry`.
+    /// Returns whether a sender or the debtor's bank of this payment may stand for another member than that of `entry`.
     pub fn is_forwarded(&self, configuration: &Configuration, entry: &Entry) -> bool {
-        self.debtor.iter().any(|agent| omits_debtor(&agent.list_members(configuration), entry))
+        self.list_debtor_members(configuration).iter().any(|member| *member != entry.debtor)
     }
 
     /// Returns each member that this payment's senders or its debtor's bank may stand for.
@@ -74,11 +74,11 @@ fn omits_debtor(members: &BTreeSet<AccountId>, entry: &Entry) -> bool {
 impl Institution {
     fn list_bic_members(&self, configuration: &Configuration) -> BTreeSet<AccountId> {
         let Some(bic) = &self.bic else { return BTreeSet::new() };
-        let entries = configuration.directory.iter_periods(bic);
+        let entries = configuration.directory.iter_history(bic);
         entries.map(|entry| entry.member).chain(find_member_by_bic(configuration, bic)).collect()
     }
 
-    fn list_members(&self, configuration: &Configuration) -> BTreeSet<AccountId> {
+    pub(crate) fn list_members(&self, configuration: &Configuration) -> BTreeSet<AccountId> {
         let mut members = self.list_bic_members(configuration);
         members.extend(self.find_by_clearing_id(configuration));
         if let Some(id) = &self.clearing_id {
@@ -86,7 +86,7 @@ impl Institution {
             let entries = qualified_id
                 .iter()
                 .chain([id])
-                .flat_map(|x| configuration.directory.iter_periods(x));
+                .flat_map(|x| configuration.directory.iter_history(x));
             members.extend(entries.map(|entry| entry.member));
         }
         members

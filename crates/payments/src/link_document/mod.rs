@@ -2,12 +2,16 @@
 
 mod own_legs;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use pelham_client::{LinkedTransfers, Mode, Transfer, TransferResult};
-use pelham_types::{AccountId, Link, LinkLeg, MAX_LINK_LEGS, TransferId};
+use pelham_types::{
+    AccountId, Configuration, Link, LinkLeg, MAX_LINK_LEGS, OPERATOR, RULE_VERSION_5, TransferId,
+};
 
 use self::own_legs::LegTransfers;
 pub use self::own_legs::OwnLegs;
-pub(crate) use self::own_legs::{find_conflict_height, get_link};
+pub(crate) use self::own_legs::find_conflict_height;
 use crate::{
     Submission,
     terms::{check_timeout, select_waiting_timeout},
@@ -20,6 +24,8 @@ pub struct LinkDocument {
     legs: Vec<(AccountId, Transfer)>,
     link: Link,
     timeout_ms: Option<u32>,
+    /// By a leg's debtor and id, the members that may have settled for its creditor bank under an earlier directory.
+    former_creditors: BTreeMap<(AccountId, TransferId), Vec<AccountId>>,
 }
 
 /// The transfers of one request.
@@ -41,7 +47,35 @@ impl LinkDocument {
                 "a link needs 2 to {MAX_LINK_LEGS} legs with distinct ids, and this one has {count}"
             )
         })?;
-        Ok(Self { legs, link, timeout_ms })
+        Ok(Self { legs, link, timeout_ms, former_creditors: BTreeMap::new() })
+    }
+
+    /// States the creditor bank of each leg by its name, so that a retry is recognized after that bank has moved.
+    pub fn with_creditor_names<'a>(
+        mut self,
+        configuration: &Configuration,
+        names: impl IntoIterator<Item = &'a str>,
+    ) -> Self {
+        for ((debtor, leg), name) in self.legs.iter().zip(names) {
+            let is_unresolved = leg.has_indirect_creditor && leg.creditor == OPERATOR;
+            // Before rule version 5, a removed entry leaves no tombstone.
+            let members = match is_unresolved && configuration.rule_version < RULE_VERSION_5 {
+                true => (0..).map(AccountId).take(configuration.members.len()).collect(),
+                false => {
+                    configuration.directory.iter_history(name.trim()).map(|x| x.member).collect()
+                }
+            };
+            self.former_creditors.insert((*debtor, leg.id), members);
+        }
+        self
+    }
+
+    /// Returns each member that may have been the creditor of the leg at `index`, starting with the current one.
+    fn list_possible_creditors(&self, index: usize) -> Vec<AccountId> {
+        let (debtor, leg) = &self.legs[index];
+        let former = self.former_creditors.get(&(*debtor, leg.id)).into_iter().flatten().copied();
+        let others = BTreeSet::from_iter(former.filter(|member| *member != leg.creditor));
+        [leg.creditor].into_iter().chain(others).collect()
     }
 
     /// Returns this link with `transfers` as the legs of `member`. Of two deadlines or timeouts, the
@@ -63,6 +97,7 @@ impl LinkDocument {
         let legs = transfers.into_iter().map(apply_deadline).chain(other_legs).collect();
         let document = Self::new(legs, timeout_ms.into_iter().chain(self.timeout_ms).min()).ok();
         (document.filter(|document| document.link == self.link))
+            .map(|document| Self { former_creditors: self.former_creditors.clone(), ..document })
             .ok_or_else(|| "the member's legs of the link differ from the transactions".into())
     }
 

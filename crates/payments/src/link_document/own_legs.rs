@@ -2,10 +2,13 @@
 
 use futures_util::future::{join_all, try_join_all};
 use pelham_client::{CertifiedEntry, LinkedTransfers, Transfer, TransferResult};
-use pelham_types::{AccountId, Height, Kind, Link};
+use pelham_types::{Height, Kind, Link};
 
 use super::{LinkDocument, list_terms};
 use crate::{Ledger, Unavailable, links::find_conflicting_payment};
+
+/// The most digests that a retry computes for the legs that have no entry and whose creditor banks have moved.
+const MAX_CREDITOR_COMBINATIONS: usize = 16 * 1024;
 
 /// The legs of a link that one debtor pays, in the document's order.
 #[derive(Clone, Debug)]
@@ -75,8 +78,8 @@ impl OwnLegs {
     }
 
     /// Returns the entries of the legs, if they belong to a link that differs only in creditors:
-    /// those of the member's legs, which the caller must compare, and indirect ones. A link's digest covers
-    /// the member that settled for an indirect participant at the time of its submission.
+    /// those of the member's legs, which the caller must compare, and those of banks that have moved. A link's digest
+    /// covers the member that settled for an indirect participant at the time of its submission.
     pub(crate) async fn find_earlier_entries(
         &self,
         ledger: &impl Ledger,
@@ -89,40 +92,47 @@ impl OwnLegs {
         let is_own = |index: &usize| legs[*index].0 == ledger.get_member();
         let own_entries = (0..legs.len()).filter(is_own).map(|index| entries[index].clone());
         let Some(own_entries) = own_entries.collect::<Option<Vec<_>>>() else { return Ok(None) };
-        let (link, height) = (get_link(&own_entries[0]), own_entries[0].get_header().height);
+        let link = get_link(&own_entries[0]);
         if link.is_none() || own_entries.iter().any(|entry| get_link(entry) != link) {
             return Ok(None);
         }
-        let configuration = ledger.get_configuration();
-        let (mut terms, mut unresolved_indexes) = (list_terms(legs), Vec::new());
-        for (index, (_, leg)) in legs.iter().enumerate() {
-            // A member whose account is newer than the link was an indirect participant.
-            let account = configuration.get_account(leg.creditor);
-            let first_key = account.and_then(|account| account.keys.get_records().first());
-            let is_new_member = first_key.is_some_and(|key| key.added_height >= height);
-            if is_own(&index) || leg.has_indirect_creditor || is_new_member {
-                match entries[index].as_ref().filter(|entry| get_link(entry) == link) {
-                    Some(entry) => terms[index].creditor = entry.get_entry().instruction.creditor,
-                    None => unresolved_indexes.push(index),
-                }
+        let list_candidates = |index: usize| {
+            let mut candidates = self.document.list_possible_creditors(index);
+            if let Some(entry) = entries[index].as_ref().filter(|entry| get_link(entry) == link) {
+                let creditor = entry.get_entry().instruction.creditor;
+                candidates = Vec::from_iter(
+                    (is_own(&index) || candidates.contains(&creditor)).then_some(creditor),
+                );
             }
-        }
-        // No entry states the former creditor of a leg that its debtor has not submitted under that directory.
-        let has_former_creditor = |index: usize| {
-            let mut terms = terms.clone();
-            (0..).map(AccountId).take(configuration.members.len()).any(|creditor| {
-                terms[index].creditor = creditor;
-                Link::new(&terms) == link
-            })
+            candidates
         };
-        let is_repeat =
-            Link::new(&terms) == link || unresolved_indexes.into_iter().any(has_former_creditor);
+        let candidates = Vec::from_iter((0..legs.len()).map(list_candidates));
+        let count = candidates.iter().map(Vec::len).fold(1, usize::saturating_mul);
+        let mut terms = list_terms(legs);
+        let is_repeat = (0..count.min(MAX_CREDITOR_COMBINATIONS)).any(|mut number| {
+            for (leg, creditors) in terms.iter_mut().zip(&candidates) {
+                leg.creditor = creditors[number % creditors.len()];
+                number /= creditors.len();
+            }
+            Link::new(&terms) == link
+        });
         Ok(is_repeat.then_some(own_entries))
+    }
+
+    /// Returns whether the member has submitted this link under any directory.
+    pub(crate) async fn is_certified(&self, ledger: &impl Ledger) -> Result<bool, Unavailable> {
+        let Some(entries) = self.find_earlier_entries(ledger, 0).await? else { return Ok(false) };
+        let legs = &self.document.legs;
+        let own_indexes = (0..legs.len()).filter(|index| legs[*index].0 == ledger.get_member());
+        Ok(own_indexes.zip(entries).all(|(index, entry)| {
+            let creditor = entry.get_entry().instruction.creditor;
+            self.document.list_possible_creditors(index).contains(&creditor)
+        }))
     }
 }
 
 /// Returns the link of which `entry` is a leg.
-pub(crate) fn get_link(entry: &CertifiedEntry) -> Option<Link> {
+fn get_link(entry: &CertifiedEntry) -> Option<Link> {
     match entry.get_entry().instruction.kind {
         Kind::LinkedTransfer { link } | Kind::LinkedReservation { link, .. } => Some(link),
         _ => None,

@@ -90,11 +90,10 @@ impl PreparedAnswer {
         let (named, member) = (&self.debtors.members, ledger.get_member());
         let searches = named.iter().map(|debtor| self.search_debtor(ledger, *debtor));
         let mut selections = try_join_all(Vec::from_iter(searches)).await?;
-        let forwarded = match self.debtors.may_be_forwarded {
-            true => list_forwarded_payments(ledger, &self.answer.subject, named).await?,
-            false => Vec::new(),
-        };
         let own = selections.iter().flatten().filter(|first| awaits_answer_of(first, member));
+        let matched = own.clone().map(|first| first.get_entry().debtor).collect();
+        let forwarded =
+            list_forwarded_payments(ledger, &self.answer.subject, named, &matched).await?;
         let matches = Vec::from_iter(own.chain(&forwarded));
         Ok(match matches[..] {
             [] => selections.swap_remove(0),

@@ -18,10 +18,10 @@ const PAST_DATE_COUNT: u32 = 7;
 pub(super) enum DirectoryRole {
     /// No directory would accept the transaction.
     None,
-    /// An entry that the operators have deleted may have accepted it. A resolution closes its id, and so
-    /// does a process that has seen that entry.
+    /// An entry that was removed under rule version 4, and so has no tombstone, may have accepted it. A resolution
+    /// closes its id, and so does a process that has seen that entry.
     Possible,
-    /// A recent date's routing, or another limit, accepts it. Each refusal closes its id.
+    /// A recent date's routing, a removed entry or another limit accepts it. Each refusal closes its id.
     Decisive,
 }
 
@@ -49,7 +49,7 @@ impl PreparedMessage {
 }
 
 /// Iterates over the routings of the business dates before that of `now_ms`, the latest first.
-pub(super) fn iter_past_routings(
+fn iter_past_routings(
     configuration: &Configuration,
     now_ms: u64,
 ) -> impl Iterator<Item = Routing<'_>> {
@@ -73,7 +73,10 @@ pub(super) fn classify_refusal(
         // The directory keeps no earlier limits.
         Reason::AmountTooLarge if has_payment => DirectoryRole::Decisive,
         Reason::Forbidden | Reason::UnknownCreditor | Reason::IncorrectAgent if !has_payment => {
-            if iter_past_routings(configuration, now_ms).any(is_accepted) {
+            if iter_past_routings(configuration, now_ms).any(is_accepted)
+                || transaction
+                    .is_routed_by_removed_entries(Routing::new(configuration, now_ms), signer)
+            {
                 DirectoryRole::Decisive
             } else if transaction.names_other_debtor(configuration, signer) {
                 DirectoryRole::None

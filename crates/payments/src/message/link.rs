@@ -9,10 +9,7 @@ use pelham_iso20022::{
 use pelham_types::{Height, MAX_LINK_LEGS, TransferId};
 
 use super::{PreparedMessage, transaction::PreparedTransaction};
-use crate::{
-    Ledger, LinkDocument, OwnLegs, Unavailable,
-    link_document::{find_conflict_height, get_link},
-};
+use crate::{Ledger, LinkDocument, OwnLegs, Unavailable, link_document::find_conflict_height};
 
 /// What the transactions of a message are linked with.
 #[derive(Clone, Debug)]
@@ -93,17 +90,20 @@ impl MessageLink {
 }
 
 impl PreparedMessage {
-    /// Returns whether each transaction is already a certified leg of a link. The message then gets its
-    /// statuses without its link document, which the directory may have refused since.
-    pub async fn has_certified_legs(&self, ledger: &impl Ledger) -> Result<bool, Unavailable> {
+    /// Returns whether the transactions are `legs`, and the member has submitted those under any directory. The message
+    /// then gets its statuses without its link document, which the directory may have refused since.
+    pub async fn has_certified_legs(
+        &self,
+        ledger: &impl Ledger,
+        legs: &OwnLegs,
+    ) -> Result<bool, Unavailable> {
         let Some(type_name) = self.get_credit_transfer_type() else { return Ok(false) };
         let element = ledger.fetch_element(ledger.get_member(), type_name).await?;
-        let ids = self.transactions.iter().map(|item| item.derive_id(element));
-        let ids = ids.collect::<Option<Vec<_>>>().filter(|ids| ids.len() <= MAX_LINK_LEGS);
-        let Some(ids) = ids else { return Ok(false) };
-        let lookups = ids.into_iter().map(|id| ledger.find_entry(ledger.get_member(), id, 0));
-        let entries = try_join_all(Vec::from_iter(lookups)).await?;
-        Ok(entries.iter().all(|entry| entry.as_ref().and_then(get_link).is_some()))
+        let mut ids = Vec::from_iter(self.transactions.iter().map(|item| item.derive_id(element)));
+        let mut leg_ids = Vec::from_iter(legs.get_transfers().iter().map(|leg| Some(leg.id)));
+        ids.sort_unstable();
+        leg_ids.sort_unstable();
+        Ok(ids == leg_ids && legs.is_certified(ledger).await?)
     }
 }
 

@@ -15,7 +15,7 @@ mod status_query;
 mod transaction;
 mod type_key;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream};
@@ -33,15 +33,12 @@ use self::{
     liquidity::PreparedLiquidityTransfer,
     notice::PreparedNotice,
     prepare::{prepare_transactions, reject_repeat},
+    returns::settle_returns,
     status_query::PreparedQuery,
     transaction::PreparedTransaction,
 };
 pub(crate) use self::{returns::MAX_RETURN_COUNT, selection::list_elements};
 use crate::{Ledger, OutcomeCounts, PaymentTotals, Unavailable, find_business_date};
-
-/// Reads are admitted in FIFO order, so without this limit no return of a large message would finish
-/// before nearly all of its reads.
-const MAX_CONCURRENT_RETURNS: usize = 1024;
 
 /// A checked message, with the payment or the rejection of each transaction.
 #[derive(Default)]
@@ -263,37 +260,45 @@ impl PreparedMessage {
         if self.rejection.is_some() && !self.is_only_ambiguous && !ledger.has_legacy_entries() {
             return self.build_local_report();
         }
-        let (element, max_concurrent_count) = match self.get_credit_transfer_type() {
-            Some(name) => (ledger.fetch_element(ledger.get_member(), name).await, usize::MAX),
-            None => (Ok(None), MAX_CONCURRENT_RETURNS),
+        let type_name = self.get_credit_transfer_type();
+        let element = match type_name {
+            Some(name) => ledger.fetch_element(ledger.get_member(), name).await,
+            None => Ok(None),
         };
-        let link_statuses = &match self.link.as_ref().zip(element.ok()) {
-            Some((link, element)) => {
-                Some(Box::pin(link.settle_transactions(ledger, element, &self.transactions)).await)
-            }
-            None => None,
+        let Ok(element) = element else {
+            let statuses = self.transactions.iter().map(|x| x.build_status(None, Status::Pending));
+            return self.build_report(statuses.collect());
         };
-        let (mut first_indexes, mut repeats) = (HashMap::new(), Vec::new());
-        let pending = Vec::from_iter(self.transactions.iter().enumerate().map(|(index, item)| {
-            let id = element.ok().and_then(|element| item.derive_id(element));
-            let first_index = (id.filter(|_| !item.transaction.is_advice()))
+        let (mut first_indexes, mut repeats) = (HashMap::new(), BTreeMap::new());
+        for (index, item) in self.transactions.iter().enumerate() {
+            let first_index = (item.derive_id(element).filter(|_| !item.transaction.is_advice()))
                 .map_or(index, |id| *first_indexes.entry(id).or_insert(index));
             repeats.extend((first_index < index).then_some((index, first_index)));
-            async move {
-                match element {
-                    Err(Unavailable) => item.build_status(None, Status::Pending),
-                    Ok(_) if first_index < index => {
-                        item.build_status(id, Status::Rejected(reject_repeat()))
-                    }
-                    Ok(element) => match link_statuses {
-                        Some(statuses) => statuses[index].clone(),
-                        None => item.settle_once(ledger, element).await,
-                    },
-                }
+        }
+        let is_first = |index: &usize| !repeats.contains_key(index);
+        let indexes = Vec::from_iter((0..self.transactions.len()).filter(is_first));
+        let items = Vec::from_iter(indexes.iter().map(|index| &self.transactions[*index]));
+        let first_statuses = match (&self.link, type_name) {
+            (Some(link), _) => {
+                let statuses =
+                    Box::pin(link.settle_transactions(ledger, element, &self.transactions)).await;
+                indexes.iter().map(|index| statuses[*index].clone()).collect()
             }
-        }));
-        let mut statuses: Vec<_> =
-            stream::iter(pending).buffered(max_concurrent_count).collect().await;
+            (None, Some(_)) => {
+                let pending = Vec::from_iter(items.iter().map(|x| x.settle_once(ledger, element)));
+                stream::iter(pending).buffered(usize::MAX).collect().await
+            }
+            (None, None) => Box::pin(settle_returns(ledger, &items)).await,
+        };
+        let mut first_statuses = first_statuses.into_iter();
+        let take_status = |(index, item): (usize, &PreparedTransaction)| match is_first(&index) {
+            true => first_statuses.next(),
+            false => {
+                Some(item.build_status(item.derive_id(element), Status::Rejected(reject_repeat())))
+            }
+        };
+        let mut statuses =
+            Vec::from_iter(self.transactions.iter().enumerate().filter_map(take_status));
         // The settled payment under a repeated id may be the repeat itself, from an earlier message.
         for (index, first_index) in repeats {
             let TransactionStatus { status, original, .. } = &statuses[first_index];

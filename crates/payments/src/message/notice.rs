@@ -12,10 +12,7 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, AccountStatus, Outcome};
 
-use super::{
-    directory_changes::iter_past_routings,
-    selection::{Search, Selection},
-};
+use super::selection::{Search, Selection};
 use crate::{
     Ledger, Unavailable, find_earlier_result, open_payments::cancel_payment,
     settlement::build_status,
@@ -36,9 +33,7 @@ impl PreparedNotice {
     pub fn new(routing: Routing, signer: AccountId, mut notice: Notice, bytes: &Bytes) -> Self {
         let Routing { configuration, time_ms, .. } = routing;
         let resolution = notice.resolve_receiver(routing, signer);
-        let mut routings = iter_past_routings(configuration, time_ms).chain([configuration.into()]);
-        let is_direct = resolution.is_ok()
-            && routings.all(|routing| notice.resolve_receiver(routing, signer) == resolution);
+        let is_direct = resolution.is_ok() && !notice.may_have_indirect_receiver(configuration);
         let receiver = resolution.clone().unwrap_or_else(|rejection| {
             // It is never sent, but may have been delivered. No notice to the signer has an entry.
             notice.payments = Err(notice.payments.clone().err().unwrap_or(rejection));

@@ -4,6 +4,7 @@
 //! entry only if the return settles. Slots are taken in order, so the sum of the lower ones is what has
 //! been returned, whichever connectors run concurrently.
 
+use futures_util::{StreamExt, future::join, stream};
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::{
     Payment, Reason, Rejection,
@@ -26,16 +27,55 @@ use crate::{
 /// The most slots of one payment.
 pub(crate) const MAX_RETURN_COUNT: u32 = 100;
 
+/// Reads are admitted in FIFO order, so without this limit no return of a large message would finish
+/// before nearly all of its reads.
+const MAX_CONCURRENT_RETURNS: usize = 1024;
+/// The most returns with an entry that await it at a time.
+const MAX_CONCURRENT_REPEATS: usize = 8192;
+/// In a shorter message, each return looks up its own id.
+const MIN_PARTITIONED_COUNT: usize = 64;
+
+/// Returns the status of each of `returns`. Those that have an entry are answered beside the others, so that they do not
+/// use up the timeout of each attempt.
+pub(super) async fn settle_returns(
+    ledger: &impl Ledger,
+    returns: &[&PreparedTransaction],
+) -> Vec<TransactionStatus> {
+    let checks = Vec::from_iter(returns.iter().map(|item| async move {
+        returns.len() >= MIN_PARTITIONED_COUNT
+            && item.validity.is_ok()
+            && ledger.has_entry(item.transaction.derive_return_id()).await == Ok(true)
+    }));
+    let used_flags: Vec<_> = stream::iter(checks).buffered(MAX_CONCURRENT_REPEATS).collect().await;
+    let settle_partition = |is_used: bool, max_concurrent_count| {
+        let items = returns.iter().zip(&used_flags).filter(|(_, flag)| **flag == is_used);
+        let pending = Vec::from_iter(items.map(|(item, _)| async move {
+            let id = item.transaction.derive_return_id();
+            let status = Box::pin(item.settle_return(ledger, id, is_used)).await;
+            status.unwrap_or_else(|Unavailable| item.build_status(Some(id), Status::Pending))
+        }));
+        stream::iter(pending).buffered(max_concurrent_count).collect::<Vec<_>>()
+    };
+    let (new_statuses, repeat_statuses) = join(
+        settle_partition(false, MAX_CONCURRENT_RETURNS),
+        settle_partition(true, MAX_CONCURRENT_REPEATS),
+    )
+    .await;
+    let mut statuses = [new_statuses, repeat_statuses].map(Vec::into_iter);
+    used_flags.iter().filter_map(|is_used| statuses[usize::from(*is_used)].next()).collect()
+}
+
 impl PreparedTransaction {
-    /// Pays the return `id` at most once.
+    /// Pays the return `id` at most once. `is_used` is true if `id` is known to have an entry.
     pub async fn settle_return(
         &self,
         ledger: &impl Ledger,
         id: TransferId,
+        is_used: bool,
     ) -> Result<TransactionStatus, Unavailable> {
         let old_return =
             legacy::find_return(ledger, &self.transaction, self.payment.as_ref()).await?;
-        let status = self.answer_return(ledger, id, old_return.clone()).await?;
+        let status = self.answer_return(ledger, id, is_used, old_return.clone()).await?;
         Ok(match (old_return, &status.status) {
             // The transaction may be that return, whatever has become of `id`.
             (Some((Relation::Unverified, entry)), Status::Rejected(_)) => {
@@ -49,6 +89,7 @@ impl PreparedTransaction {
         &self,
         ledger: &impl Ledger,
         id: TransferId,
+        is_used: bool,
         old_return: Option<(Relation, CertifiedEntry)>,
     ) -> Result<TransactionStatus, Unavailable> {
         // Until then, an old return under another original has not used up `id`.
@@ -64,7 +105,8 @@ impl PreparedTransaction {
             Some((_, entry)) if self.validity.is_ok() || self.is_resolution => {
                 Some(CloseReason::Duplicate { related_id: entry.get_entry().instruction.id })
             }
-            _ => self.is_resolution.then_some(CloseReason::Resolved),
+            // A gateway answers the closes of used ids with their entries in ranges, and a look-up with one receipt.
+            _ => (self.is_resolution || is_used).then_some(CloseReason::Resolved),
         };
         let transfer = self.build_transfer(ledger, id);
         let result = match (close_reason, &self.validity) {

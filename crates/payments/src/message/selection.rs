@@ -52,33 +52,53 @@ pub(crate) async fn list_elements(
     Ok(elements)
 }
 
-/// Returns the first entry of each reservation to the signing member that another member than `named` has
-/// forwarded for one of those, and whose location or else id `original` states. No other value is compared,
-/// because that member could make a comparison fail.
+/// Returns the first entry of each reservation to the signing member whose location or else id `original` states, and
+/// whose debtor is not in `matched` and has sent it for a bank that stands for another of the `named` members. No other
+/// value is compared, because that debtor could make a comparison fail.
 pub(super) async fn list_forwarded_payments(
     ledger: &impl Ledger,
     original: &OriginalPayment,
     named: &BTreeSet<AccountId>,
+    matched: &BTreeSet<AccountId>,
 ) -> Result<Vec<CertifiedEntry>, Unavailable> {
     let (configuration, member) = (ledger.get_configuration(), ledger.get_member());
     let entries = match original.location {
         Some(location) => Vec::from_iter(ledger.find_entry_at(location).await?),
         None => {
-            let debtors = (0..).map(AccountId).take(configuration.members.len());
-            let searches = (debtors.filter(|debtor| *debtor != member && !named.contains(debtor)))
-                .map(|debtor| list_stated_entries(ledger, original, debtor));
+            let debtors = list_stated_debtors(ledger, original).await?.into_iter();
+            let searches = (debtors
+                .filter(|debtor| *debtor != member && !matched.contains(debtor)))
+            .map(|debtor| list_stated_entries(ledger, original, debtor));
             try_join_all(Vec::from_iter(searches)).await?.concat()
         }
     };
     let mut payments = Vec::new();
     for first in entries {
-        if awaits_answer_of(&first, member) && !named.contains(&first.get_entry().debtor) {
+        let debtor = first.get_entry().debtor;
+        if awaits_answer_of(&first, member) && !matched.contains(&debtor) {
             let payload = ledger.read_content(&first).await?.payload.into_result();
             let members = list_debtor_members(&configuration, &payload.unwrap_or_default());
-            payments.extend(members.iter().any(|x| named.contains(x)).then_some(first));
+            payments
+                .extend(members.iter().any(|x| *x != debtor && named.contains(x)).then_some(first));
         }
     }
     Ok(payments)
+}
+
+/// Returns the members that have an entry under any id that [`list_stated_entries`] may derive from `original`.
+async fn list_stated_debtors(
+    ledger: &impl Ledger,
+    original: &OriginalPayment,
+) -> Result<BTreeSet<AccountId>, Unavailable> {
+    let query = StatusQuery::from_subject(original.clone());
+    let ids = match query.is_about_return() {
+        true => BTreeSet::from_iter(query.derive_return_id()),
+        false => {
+            IdElement::ALL.into_iter().filter_map(|x| original.references.derive_id(x)).collect()
+        }
+    };
+    let searches = Vec::from_iter(ids.into_iter().map(|id| ledger.list_debtors(id)));
+    Ok(try_join_all(searches).await?.into_iter().flatten().collect())
 }
 
 /// Returns the entries of `debtor` under the `RtrId` or the registered elements that `original` states.

@@ -30,7 +30,7 @@ pub(super) struct PreparedQuery {
     counterparty: Option<AccountId>,
     /// The same query for the members that have settled for its banks on earlier dates.
     former_queries: Vec<Self>,
-    /// Whether only `OrgnlTxRef` names the other bank. Any other member's payment may then name it too.
+    /// Whether only `OrgnlTxRef` names the other bank, or that bank has had several members. Any other member's payment may then name it too.
     may_be_forwarded: bool,
 }
 
@@ -96,8 +96,11 @@ impl PreparedQuery {
     /// Ids are unique only for a debtor, so at most one of a bank's members may have such a payment.
     async fn select_only_status(&self, ledger: &impl Ledger) -> Selection<TransactionStatus> {
         let mut selection = self.select_status(ledger).await?;
+        let mut matched = Vec::from_iter(selection.is_ok().then_some(self));
         for query in &self.former_queries {
-            selection = match (selection, Box::pin(query.select_status(ledger)).await?) {
+            let former = Box::pin(query.select_status(ledger)).await?;
+            matched.extend(former.is_ok().then_some(query));
+            selection = match (selection, former) {
                 (Ok(first), Ok(second)) if first.status != second.status => {
                     let detail = "payments of several members have these references; name the member in InstdAgt";
                     return Ok(Err(Rejection::new(Reason::MissingElement, detail)));
@@ -106,13 +109,19 @@ impl PreparedQuery {
             };
         }
         if self.may_be_forwarded && selection.is_ok() {
-            selection = Box::pin(self.check_forwarded_payments(ledger)).await?.and(selection);
+            selection =
+                Box::pin(self.check_forwarded_payments(ledger, &matched)).await?.and(selection);
         }
         Ok(selection)
     }
 
     /// Checks that no other member has forwarded a reservation with the id of an incoming payment or return.
-    async fn check_forwarded_payments(&self, ledger: &impl Ledger) -> Selection<()> {
+    /// `matched` are the queries that have selected one.
+    async fn check_forwarded_payments(
+        &self,
+        ledger: &impl Ledger,
+        matched: &[&Self],
+    ) -> Selection<()> {
         let member = ledger.get_member();
         let find_payer = |query: &Self| match query.query.is_about_return() {
             true => query.counterparty.filter(|_| query.debtor == member),
@@ -120,8 +129,10 @@ impl PreparedQuery {
         };
         let queries = [self].into_iter().chain(&self.former_queries);
         let payers = BTreeSet::from_iter(queries.filter_map(find_payer));
-        let Some(&payer) = payers.first() else { return Ok(Ok(())) };
-        let forwarded = list_forwarded_payments(ledger, &self.query.subject, &payers).await?;
+        let matched = BTreeSet::from_iter(matched.iter().copied().filter_map(find_payer));
+        let Some(&payer) = matched.first() else { return Ok(Ok(())) };
+        let forwarded =
+            list_forwarded_payments(ledger, &self.query.subject, &payers, &matched).await?;
         let debtors = forwarded.first().map(|first| [payer, first.get_entry().debtor]);
         Ok(debtors.map(reject_ambiguous_debtor).map_or(Ok(()), Err))
     }

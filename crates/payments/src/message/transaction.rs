@@ -99,7 +99,7 @@ impl PreparedTransaction {
         // Boxed, so that the future of a valid credit transfer stays small.
         let status = match id {
             Some(id) if self.transaction.is_return() => {
-                Box::pin(self.settle_return(ledger, id)).await
+                Box::pin(self.settle_return(ledger, id, false)).await
             }
             Some(id) => self.settle_credit_transfer(ledger, id).await,
             None => Box::pin(self.refuse(ledger, None, self.reject_missing_element(element))).await,

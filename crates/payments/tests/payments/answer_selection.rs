@@ -4,7 +4,10 @@ use std::{num::NonZeroU32, sync::atomic::Ordering};
 
 use pelham_client::{CertifiedEntry, Mode, Transfer};
 use pelham_iso20022::format_ledger_reference;
-use pelham_types::{AccountId, IdElement, Outcome, TransferId, derive_transfer_id};
+use pelham_types::{
+    AccountId, DirectoryEntry, IdElement, OPERATOR, Operation, Outcome, TransferId,
+    derive_transfer_id,
+};
 
 use crate::{
     examples::{PACS008, PACS028, UETR, add_element, format_agent, name_original, replace_element},
@@ -146,7 +149,7 @@ fn an_answer_to_an_indirect_participant_searches_only_its_members() {
 }
 
 #[test]
-fn known_issue_an_answer_by_the_debtor_bank_reads_an_id_of_each_member() {
+fn an_answer_by_the_debtor_bank_makes_no_lookup_for_a_member_without_its_id() {
     let count_lookups = |route: String| {
         let fixture = Fixture::new(IdElement::Uetr);
         for member in [OTHER_DEBTOR, AccountId(3)] {
@@ -160,5 +163,37 @@ fn known_issue_an_answer_by_the_debtor_bank_reads_an_id_of_each_member() {
         })
     };
     let original = format!("<OrgnlTxRef>{}</OrgnlTxRef>", format_agent("DbtrAgt", "BKAAZZ00"));
-    assert_eq!(count_lookups(original), count_lookups(format_agent("InstdAgt", "BKAAZZ00")) + 2);
+    assert_eq!(count_lookups(original), count_lookups(format_agent("InstdAgt", "BKAAZZ00")));
+}
+
+/// The former member registers different elements, so that a search of its payments fails without `OrgnlMsgNmId`.
+#[test]
+fn a_former_member_of_the_sender_gets_no_status_of_the_current_members_payment() {
+    for is_dated in [false, true] {
+        let fixture = Fixture::with_elements([IdElement::Uetr, IdElement::TransactionId]);
+        fixture.access_chain(|x| x.register_elements(OTHER_DEBTOR, [Some(IdElement::Uetr); 2]));
+        move_participant(&fixture, DEBTOR);
+        move_participant(&fixture, OTHER_DEBTOR);
+        if is_dated {
+            let current =
+                fixture.access_chain(|x| x.get_configuration().directory.get_entries()[0].clone());
+            let former = DirectoryEntry { member: DEBTOR, last_date: Some(9), ..current.clone() };
+            let added = vec![former, DirectoryEntry { first_date: 10, ..current }];
+            let operation = Operation::ChangeDirectory { added, removed: vec!["SAVEZZ00".into()] };
+            fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+        }
+        let (message, id) = (PACS008.replace("BKAAZZ00", "SAVEZZ00"), UETR.parse().unwrap());
+        let (receiver, by_uetr) = (format_agent("InstdAgt", "SAVEZZ00"), format!("UETR={UETR}"));
+        let answer = name_original(&build_acceptance(&receiver), &by_uetr);
+        let banks = format_agent("DbtrAgt", "SAVEZZ00") + &format_agent("CdtrAgt", "BKABZZ00");
+        let elements = format!("{receiver}<OrgnlTxRef>{banks}</OrgnlTxRef></TxInf>");
+        let request = name_original(PACS028, &by_uetr).replace("</TxInf>", &elements);
+        for (debtor, expected) in [(OTHER_DEBTOR, "ACSC"), (DEBTOR, "PDNG")] {
+            reserve_payment(&fixture, debtor, id, message.clone());
+            fixture.assert_statuses(
+                CREDITOR,
+                [(answer.clone(), expected), (request.clone(), expected)],
+            );
+        }
+    }
 }

@@ -86,11 +86,27 @@ fn a_copy_in_flight_never_settles_after_a_rejection_by_the_directory() {
 }
 
 #[test]
-#[should_panic(expected = "the rejected message has settled")]
-fn known_issue_a_new_process_rejects_a_copy_in_flight_whose_directory_entry_is_deleted() {
-    let text = PACS008.replace("BKABZZ00", "SAVEZZ00");
-    let (answer, amount) = overtake_message(&text, (build_entry(CREDITOR), None), resend_message);
-    assert!(!answer.starts_with("RJCT") || amount == 0, "the rejected message has settled");
+fn a_copy_in_flight_never_settles_after_its_directory_entry_is_removed() {
+    let [from_bank, to_bank] = ["BKAAZZ00", "BKABZZ00"].map(|bic| PACS008.replace(bic, "SAVEZZ00"));
+    for (text, member, after, expected) in [
+        (&to_bank, CREDITOR, None, "RJCT CNOR"),
+        (&to_bank, CREDITOR, Some(build_entry(DEBTOR)), "RJCT AG01"),
+        (&from_bank, DEBTOR, None, "RJCT AG01"),
+        (&from_bank, DEBTOR, Some(build_entry(AccountId(2))), "RJCT AG01"),
+    ] {
+        let entries = (build_entry(member), after);
+        assert_eq!(overtake_message(text, entries, resend_message), (expected.into(), 0));
+    }
+}
+
+#[test]
+fn a_removed_entry_that_cannot_have_accepted_a_message_leaves_its_id_unused() {
+    let fixture = Fixture::new(Uetr);
+    replace_entry(&fixture, Some(build_entry(AccountId(2))));
+    replace_entry(&fixture, Some(build_entry(DEBTOR)));
+    let text = PACS008.replace("BKAAZZ00", "SAVEZZ00");
+    let misspelled = text.replace("BKABZZ00", "NONEZZ00");
+    fixture.assert_statuses(DEBTOR, [(misspelled, "RJCT CNOR"), (text, "ACSC")]);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use crate::memory::START_TIME_MS;
 use crate::{
     examples::{PACS008, UETR, add_element, build_message, combine_messages},
     fixture::{CREDITOR, DEBTOR, Fixture, summarize_report},
+    moved_creditors::{self, move_bank},
     requests::EUR,
 };
 
@@ -104,8 +105,7 @@ fn documents_deadline_and_timeout_apply_to_a_transaction() {
 
 /// Submits the legs of `member`, and returns whether each is certified.
 fn submit_legs(fixture: &Fixture, member: AccountId, legs: &[(AccountId, Transfer)]) -> Vec<bool> {
-    let own_legs = LinkDocument::new(legs.to_vec(), None).unwrap().into_own_legs(member).unwrap();
-    let results = fixture.run_session(member, async |session| own_legs.settle_legs(session).await);
+    let results = moved_creditors::submit_legs(fixture, member, legs);
     results.iter().map(|result| matches!(result, TransferResult::Certified(_))).collect()
 }
 
@@ -125,8 +125,10 @@ fn document_keeps_its_results_only_if_the_changed_creditor_is_indirect() {
                 );
             }
         };
+        move_bank(&fixture, Some(AccountId(2)));
         submit_legs(&fixture, other_debtor, &legs);
         assert_results(&legs, true);
+        move_bank(&fixture, Some(AccountId(3)));
         legs[0].1.creditor = AccountId(3);
         assert_results(&legs, true);
         let mut other_amount = legs.clone();

@@ -3,7 +3,7 @@
 use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::Routing;
 use pelham_payments::{
-    LinkDocument,
+    LinkDocument, OwnLegs,
     message::{MessageLink, PreparedMessage},
 };
 use pelham_types::{
@@ -22,7 +22,7 @@ const PAIN013: &str = include_str!("../../../../examples/messages/pain013.xml");
 const OTHER_DEBTOR: AccountId = AccountId(3);
 
 /// Makes `member` settle for the bank CREDZZ00, or deletes its entry.
-fn move_bank(fixture: &Fixture, member: Option<AccountId>) {
+pub fn move_bank(fixture: &Fixture, member: Option<AccountId>) {
     let build_entry = |member| DirectoryEntry {
         identifier: "CREDZZ00".into(),
         name: String::new(),
@@ -36,12 +36,20 @@ fn move_bank(fixture: &Fixture, member: Option<AccountId>) {
     fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
 }
 
-fn submit_legs(
+/// Each indirect creditor of `legs` is the bank CREDZZ00.
+fn build_own_legs(fixture: &Fixture, member: AccountId, legs: &[(AccountId, Transfer)]) -> OwnLegs {
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let names = legs.iter().map(|(_, leg)| if leg.has_indirect_creditor { "CREDZZ00" } else { "" });
+    let document = LinkDocument::new(legs.to_vec(), None).unwrap();
+    document.with_creditor_names(&configuration, names).into_own_legs(member).unwrap()
+}
+
+pub fn submit_legs(
     fixture: &Fixture,
     member: AccountId,
     legs: &[(AccountId, Transfer)],
 ) -> Vec<TransferResult> {
-    let own_legs = LinkDocument::new(legs.to_vec(), None).unwrap().into_own_legs(member).unwrap();
+    let own_legs = build_own_legs(fixture, member, legs);
     fixture.run_session(member, async |session| own_legs.settle_legs(session).await)
 }
 
@@ -79,13 +87,65 @@ fn a_leg_stays_a_repeat_if_the_creditor_of_an_absent_leg_moves() {
     let is_conflict = |legs: &[_]| {
         matches!(submit_legs(&fixture, DEBTOR, legs)[..], [TransferResult::Conflict(_)])
     };
+    move_bank(&fixture, Some(CREDITOR));
     assert!(!is_conflict(&legs));
+    move_bank(&fixture, Some(AccountId(2)));
     legs[1].1.creditor = AccountId(2);
     assert!(!is_conflict(&legs));
     submit_legs(&fixture, OTHER_DEBTOR, &legs);
     assert!(!is_conflict(&legs));
     legs[1].1.amount = 6;
     assert!(is_conflict(&legs));
+}
+
+#[test]
+fn a_corrected_creditor_that_has_never_moved_is_a_conflict() {
+    let fixture = Fixture::new(Uetr);
+    move_bank(&fixture, Some(CREDITOR));
+    let legs = [
+        (DEBTOR, Transfer::new(CREDITOR, EUR, 7)),
+        (OTHER_DEBTOR, Transfer::new(AccountId(2), EUR, 5)),
+    ];
+    let mut corrected = legs.clone();
+    corrected[1].1 =
+        Transfer { has_indirect_creditor: true, creditor: CREDITOR, ..legs[1].1.clone() };
+    for member in [DEBTOR, OTHER_DEBTOR] {
+        submit_legs(&fixture, member, &legs);
+        let results = submit_legs(&fixture, DEBTOR, &corrected);
+        assert!(matches!(results[..], [TransferResult::Conflict(_)]), "{results:?}");
+    }
+    assert_eq!(fixture.get_net_paid_amount(), 7);
+}
+
+#[test]
+fn a_refused_document_has_certified_legs_only_if_it_is_that_link() {
+    let fixture = Fixture::new(Uetr);
+    move_bank(&fixture, Some(CREDITOR));
+    let own_leg = Transfer::new(CREDITOR, EUR, 12_550).with_id(derive_transfer_id(UETR));
+    let indirect = Transfer { has_indirect_creditor: true, ..Transfer::new(CREDITOR, EUR, 5) };
+    let mut legs = [(DEBTOR, own_leg), (OTHER_DEBTOR, indirect)];
+    submit_legs(&fixture, DEBTOR, &legs);
+    move_bank(&fixture, None);
+    legs[1].1.creditor = OPERATOR;
+    type Change = fn(&mut [(AccountId, Transfer)]);
+    let cases: [(Change, bool); 5] = [
+        (|_| (), true),
+        (|legs| legs[1].1.amount = 500, false),
+        (|legs| legs[1].1.id = derive_transfer_id("OTHER"), false),
+        (|legs| legs[1].1.has_indirect_creditor = false, false),
+        (|legs| legs[0].1.creditor = AccountId(2), false),
+    ];
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let routing = Routing::new(&configuration, START_TIME_MS);
+    let message = PreparedMessage::new(routing, DEBTOR, &PACS008.into());
+    for (index, (change, expected)) in cases.into_iter().enumerate() {
+        let mut legs = legs.clone();
+        change(&mut legs);
+        let legs = build_own_legs(&fixture, DEBTOR, &legs);
+        let result =
+            fixture.run_session(DEBTOR, async |x| message.has_certified_legs(x, &legs).await);
+        assert_eq!(result, Ok(expected), "case {index}");
+    }
 }
 
 #[test]
@@ -120,17 +180,23 @@ fn known_issue_a_link_fails_if_a_creditor_bank_moves_between_its_debtors_submiss
 }
 
 #[test]
-#[should_panic(expected = "the notice was delivered again")]
-fn known_issue_a_notice_is_delivered_again_once_its_receiver_is_a_member() {
-    let fixture = Fixture::new(Uetr);
-    let request = PAIN013.replace("BKAAZZ00", "CREDZZ00").replace("BKABZZ00", "BKAAZZ00");
-    move_bank(&fixture, Some(CREDITOR));
-    fixture.assert_statuses(DEBTOR, [(request.clone(), "ACTC")]);
-    move_bank(&fixture, None);
-    let identity =
-        MemberIdentity { name: "Harbor".into(), bic: Some("CREDZZ00".into()), clearing_id: None };
-    let operation = Operation::RenameMember { member: AccountId(2), identity };
-    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
-    fixture.assert_statuses(DEBTOR, [(request, "ACTC")]);
-    assert_eq!(fixture.list_outcomes(DEBTOR).len(), 1, "the notice was delivered again");
+fn a_notice_is_not_delivered_again_once_its_receiver_is_a_member() {
+    for is_removed in [false, true] {
+        let fixture = Fixture::new(Uetr);
+        let request = PAIN013.replace("BKAAZZ00", "CREDZZ00").replace("BKABZZ00", "BKAAZZ00");
+        move_bank(&fixture, Some(CREDITOR));
+        fixture.assert_statuses(DEBTOR, [(request.clone(), "ACTC")]);
+        if is_removed {
+            move_bank(&fixture, None);
+        }
+        let identity = MemberIdentity {
+            name: "Harbor".into(),
+            bic: Some("CREDZZ00".into()),
+            clearing_id: None,
+        };
+        let operation = Operation::RenameMember { member: AccountId(2), identity };
+        fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+        fixture.assert_statuses(DEBTOR, [(request, "ACTC")]);
+        assert_eq!(fixture.list_outcomes(DEBTOR), [Outcome::Delivered]);
+    }
 }

@@ -298,16 +298,35 @@ fn a_sender_must_be_no_indirect_participant_of_only_another_member() {
 }
 
 #[test]
-fn known_issue_an_undated_move_withholds_an_unpaid_payload_without_an_instructing_member() {
+fn a_sender_with_several_members_must_state_no_location() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    move_participant(&fixture, DEBTOR);
+    move_participant(&fixture, AccountId(2));
     let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
-    let instructed = add_element(&message, &format_agent("InstgAgt", "BKAAZZ00"));
-    for (message, expected) in [(message, Some(Sender.into())), (instructed, None)] {
+    let located = message.replace("</PmtId>", "<ClrSysRef>7-0</ClrSysRef></PmtId>");
+    let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, located);
+    assert_eq!(deliver_transfer(&fixture, transfer, true).payload, Err(Sender.into()));
+}
+
+#[test]
+fn an_unpaid_payment_keeps_its_payload_after_its_sender_has_left_its_member() {
+    let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
+    for becomes_member in [false, true] {
         let fixture = Fixture::new(IdElement::Uetr);
         move_participant(&fixture, DEBTOR);
-        let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message);
+        let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message.clone());
         let first = open_payment(&fixture, transfer, Mode::TwoPhase);
         move_participant(&fixture, AccountId(2));
-        assert_eq!(read_entry(&fixture, &first).payload.err(), expected);
+        if becomes_member {
+            let removed = vec!["SAVEZZ00".into()];
+            let operation = Operation::ChangeDirectory { added: Vec::new(), removed };
+            fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+            rename_to_sender(&fixture);
+        }
+        assert_eq!(read_entry(&fixture, &first).payload.err(), None);
+        let rejection = include_str!("../../../../examples/messages/pacs002.xml");
+        let acceptance = replace_element(&rejection.replace("RJCT", "ACCP"), "StsRsnInf", "");
+        fixture.assert_statuses(CREDITOR, [(acceptance.replace("BKAAZZ00", "SAVEZZ00"), "ACSC")]);
     }
 }
 
@@ -317,11 +336,15 @@ fn admit_sender(fixture: &Fixture) -> CertifiedEntry {
     let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message);
     let first = open_payment(fixture, transfer, Mode::TwoPhase);
     assert!(read_entry(fixture, &first).payload.is_ok());
+    rename_to_sender(fixture);
+    first
+}
+
+fn rename_to_sender(fixture: &Fixture) {
     let (name, bic) = ("Savings Bank".into(), Some("SAVEZZ00".into()));
     let identity = pelham_types::MemberIdentity { name, bic, clearing_id: None };
     let operation = Operation::RenameMember { member: AccountId(2), identity };
     fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
-    first
 }
 
 #[test]
@@ -341,7 +364,7 @@ fn a_settled_payment_keeps_its_payload_when_its_sender_becomes_a_member() {
 }
 
 #[test]
-fn known_issue_an_unpaid_payment_loses_its_payload_when_its_sender_becomes_a_member() {
+fn known_issue_an_unpaid_payment_loses_its_payload_when_its_unlisted_sender_becomes_a_member() {
     let fixture = Fixture::new(IdElement::Uetr);
     assert_eq!(read_entry(&fixture, &admit_sender(&fixture)).payload, Err(Sender.into()));
 }

@@ -381,10 +381,8 @@ fn a_return_that_is_resolved_before_its_original_never_pays() {
     assert_eq!(fixture.get_net_paid_amount(), 10_550);
 }
 
-/// See `journal/bug-large-return-message.md`.
 #[test]
-#[should_panic(expected = "no retry reaches the last return")]
-fn known_issue_retries_of_a_large_message_time_out_on_its_settled_returns() {
+fn settled_returns_of_a_large_message_do_not_use_up_its_timeout() {
     const SETTLED_COUNT: usize = 12_000;
     const TIMEOUT: Duration = Duration::from_millis(300);
     let fixture = Fixture::new(Uetr);
@@ -410,4 +408,7 @@ fn known_issue_retries_of_a_large_message_time_out_on_its_settled_returns() {
     assert_eq!(fixture.get_net_paid_amount(), 100, "TIMEOUT suffices for one return");
     (0..3).for_each(|_| submit_until_timeout(&returns[..=SETTLED_COUNT]));
     assert_eq!(fixture.get_net_paid_amount(), 0, "no retry reaches the last return");
+    let statuses = fixture.execute_request(CREDITOR, &Request::Submit(returns));
+    assert_eq!(statuses.len(), SETTLED_COUNT + 2);
+    assert!(statuses.iter().all(|status| status.is_already_settled()));
 }

@@ -6,9 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{AccountStatus, Configuration, OperationError, changes::MAX_NAME_BYTES};
-use crate::{AccountId, CurrencyCode, genesis::check_range};
+use crate::{AccountId, CurrencyCode, RULE_VERSION_5, genesis::check_range};
+
+/// A change that would leave more tombstones drops those of the earlier changes.
+const MAX_TOMBSTONE_COUNT: usize = 16 * 1024;
 
 /// Entries in the order of their identifiers and dates. Those of one identifier never overlap.
+///
+/// From rule version 5 on, a removed entry leaves a *tombstone*: an entry with an empty period, which routes nothing.
+/// Validators serve no earlier configuration, and a payment that the removed entry has routed can still be in flight.
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -35,12 +41,12 @@ pub struct DirectoryEntry {
 }
 
 impl Directory {
-    /// Returns all entries.
+    /// Returns all entries, including the tombstones.
     pub fn get_entries(&self) -> &[DirectoryEntry] {
         &self.0
     }
 
-    /// Returns whether there is no entry.
+    /// Returns whether there is no entry and no tombstone.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -61,6 +67,14 @@ impl Directory {
         &self,
         identifier: &str,
     ) -> impl Iterator<Item = &DirectoryEntry> + use<'_> {
+        self.iter_history(identifier).filter(|entry| !entry.is_tombstone())
+    }
+
+    /// Like [`Self::iter_periods`], with the tombstones.
+    pub fn iter_history(
+        &self,
+        identifier: &str,
+    ) -> impl Iterator<Item = &DirectoryEntry> + use<'_> {
         let find_periods = |identifier: &str| {
             let start = self.0.partition_point(|entry| entry.identifier.as_str() < identifier);
             let entries = &self.0[start..];
@@ -73,6 +87,16 @@ impl Directory {
 }
 
 impl DirectoryEntry {
+    /// Returns whether this only records that `member` has had a removed entry for `identifier`.
+    pub fn is_tombstone(&self) -> bool {
+        self.last_date.is_some_and(|last_date| last_date < self.first_date)
+    }
+
+    fn to_tombstone(&self) -> Self {
+        let (name, payment_limits) = (String::new(), Vec::new());
+        Self { name, first_date: u32::MAX, last_date: Some(0), payment_limits, ..self.clone() }
+    }
+
     fn get_key(&self) -> (&str, u32) {
         (&self.identifier, self.first_date)
     }
@@ -91,8 +115,8 @@ impl Configuration {
         removed: &[String],
     ) -> Result<(), OperationError> {
         let removed = BTreeSet::from_iter(removed.iter().map(|text| normalize_identifier(text)));
-        let mut entries = self.directory.0.to_vec();
-        entries.retain(|entry| !removed.contains(&entry.identifier));
+        let (mut entries, former_entries): (Vec<_>, Vec<_>) = (self.directory.0.iter().cloned())
+            .partition(|entry| !entry.is_tombstone() && !removed.contains(&entry.identifier));
         for entry in added {
             self.check_directory_entry(entry)?;
             let identifier = normalize_identifier(&entry.identifier);
@@ -102,6 +126,10 @@ impl Configuration {
         match entries.windows(2).find(|x| x[0].covers_date(&x[1].identifier, x[1].first_date)) {
             Some(pair) => Err(OperationError::OverlappingPeriods(pair[0].identifier.clone())),
             None => {
+                if self.rule_version >= RULE_VERSION_5 {
+                    entries.extend(list_tombstones(&entries, &former_entries));
+                    entries.sort_by(|first, second| first.get_key().cmp(&second.get_key()));
+                }
                 self.directory = Directory(entries.into());
                 Ok(())
             }
@@ -122,6 +150,22 @@ impl Configuration {
         (entry.payment_limits.iter().all(is_valid).then_some(()))
             .ok_or_else(|| OperationError::InvalidPaymentLimits(entry.identifier.clone()))
     }
+}
+
+/// Returns one tombstone for each identifier and member of `former_entries`, unless that member has one of `entries`
+/// for all dates. So a change of only a name or a limit leaves none.
+fn list_tombstones(
+    entries: &[DirectoryEntry],
+    former_entries: &[DirectoryEntry],
+) -> Vec<DirectoryEntry> {
+    let undated = entries.iter().filter(|x| (x.first_date, x.last_date) == (0, None));
+    let mut known = BTreeSet::from_iter(undated.map(|x| (&x.identifier, x.member)));
+    let mut missing =
+        Vec::from_iter(former_entries.iter().filter(|x| known.insert((&x.identifier, x.member))));
+    if missing.len() > MAX_TOMBSTONE_COUNT {
+        missing.retain(|entry| !entry.is_tombstone());
+    }
+    missing.into_iter().map(DirectoryEntry::to_tombstone).collect()
 }
 
 /// Returns the first 8 characters of `identifier` if it has the form of a branch's BIC.

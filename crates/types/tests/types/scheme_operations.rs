@@ -119,8 +119,17 @@ fn directory_has_one_member_for_each_identifier_and_date() {
             "{entry:?}"
         );
     }
-    let changed = change_directory(&configuration, &[replacement], &["indizz00"]).unwrap();
-    assert_eq!(changed.directory.get_entries().len(), 3);
+    for (rule_version, expected_members) in [(4, &[5][..]), (5, &[5, 1, 2])] {
+        let mut configuration = configuration.clone();
+        configuration.rule_version = rule_version;
+        let added = std::slice::from_ref(&replacement);
+        let directory = change_directory(&configuration, added, &["indizz00"]).unwrap().directory;
+        let members = Vec::from_iter(directory.iter_history("INDIZZ00").map(|x| x.member.0));
+        assert_eq!(members, expected_members);
+        assert_eq!(directory.get_entries().iter().filter(|x| !x.is_tombstone()).count(), 3);
+        assert_eq!(directory.iter_periods("INDIZZ00").count(), 1);
+        assert_eq!(directory.find_entry("INDIZZ00", 21), None);
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use futures_util::{FutureExt, StreamExt, stream};
 use pelham_client::ReadError;
-use pelham_connector::http::parse_message_link;
+use pelham_connector::http::{parse_message_link, parse_retry_legs};
 use pelham_payments::message::MessageLink;
 use pelham_payments::{
     OutcomeCounts, Settler, Submission, Terms,
@@ -149,7 +149,7 @@ async fn link_messages(
                 Ok(link) => link,
                 Err(error)
                     if error.unresolved_ids.is_some()
-                        && have_certified_legs(session, inputs).await? =>
+                        && have_certified_legs(session, inputs, &document).await? =>
                 {
                     return Ok(());
                 }
@@ -168,13 +168,20 @@ async fn link_messages(
     Ok(())
 }
 
-/// Returns whether each transaction of `inputs` is already a certified leg of a link.
-async fn have_certified_legs(session: &Session, inputs: &[Input]) -> anyhow::Result<bool> {
+/// Returns whether the transactions of each of `inputs` are already certified as the own legs of the link `document`.
+async fn have_certified_legs(
+    session: &Session,
+    inputs: &[Input],
+    document: &[u8],
+) -> anyhow::Result<bool> {
+    let Some(legs) = parse_retry_legs(session.get_configuration(), session.member, document) else {
+        return Ok(false);
+    };
     let submission = session.build_settler(session.options.read_timeout).begin_submission();
     for input in inputs {
         let Content::Message(message) = &input.content else { return Ok(false) };
         let cause = "the directory refuses the link, and its earlier outcomes cannot be read";
-        let result = message.has_certified_legs(&submission).await;
+        let result = message.has_certified_legs(&submission, &legs).await;
         if !result
             .map_err(|_| Exit::Unknown.wrap_error(anyhow!("{cause}; run the command again")))?
         {

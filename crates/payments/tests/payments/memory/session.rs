@@ -244,6 +244,18 @@ impl Ledger for Session {
         self.read_entry(min_height, |chain| chain.find_entry(debtor, id)).await
     }
 
+    async fn has_entry(&self, id: TransferId) -> Result<bool, Unavailable> {
+        Ok(self.read_entry(0, |chain| chain.find_entry(self.member, id)).await?.is_some())
+    }
+
+    async fn list_debtors(&self, id: TransferId) -> Result<Vec<AccountId>, Unavailable> {
+        self.wait_for_response().await?;
+        let chain = self.network.lock_chain();
+        self.raise_known_height(chain.get_header().height);
+        let debtors = (0..).map(AccountId).take(chain.get_configuration().members.len());
+        Ok(debtors.filter(|debtor| chain.find_entry(*debtor, id).is_some()).collect())
+    }
+
     async fn wait_for_completion(
         &self,
         first: &CertifiedEntry,

@@ -1,0 +1,26 @@
+# A removed directory entry leaves a tombstone
+
+**The problem.** `directory change --remove` left no trace, and validators serve only the newest configuration. Model testers found four wrong results with that one cause:
+
+| result | what the tombstone gives |
+| --- | --- |
+| [a resent message got CNOR, and its earlier copy settled](bug-rejected-by-directory-then-settled.md) | the refusal closes its id if one or two removed entries would accept the message |
+| [an open payment lost its payload](bug-forwarded-payment-gets-another-status.md) after its sender had moved or become a member | that sender still stands for its former member, in the payload's check and in the answer's search |
+| [a notice was delivered again](bug-notice-after-an-undated-move.md) to a bank that had become a member | its id is looked up for each member |
+| [a changed link got the earlier result](bug-changed-link-gets-the-earlier-result.md), because any member counted as a former creditor | only the bank's own former members count |
+
+**The rule.** From rule version 5 on, a removed entry stays as its identifier and member with an empty period. That needs no new format. `find_entry` and `iter_periods` never return one, and `iter_history` does.
+
+| option | why not |
+| --- | --- |
+| a history in each process, as before | a command or a restarted connector has none. It remains for rule version 4 |
+| end the entry yesterday | an undated move overlaps that period, and an entry of today has no yesterday |
+| close the id whenever a named bank has a tombstone | each misspelled BIC of a moved bank's customers would use up its `UETR` |
+| let returns follow tombstones | a mistaken entry would let a return select another member's payment with the same references. A return after an undated move still needs `InstdAgt` |
+
+**A hole that the tombstones would have widened**, found in a review of this change. A former member may name the bank as its sender. It could reserve a payment with a settled one's id, and make the search of its own payments fail, so that the answer or a pacs.028 got the other payment's ACSC. That already worked after a dated move.
+Such a reservation now counts as a match like a forwarded one, and is withheld if its `ClrSysRef` has the form of a location. Tests: `a_former_member_of_the_sender_gets_no_status_of_the_current_members_payment` and `a_sender_with_several_members_must_state_no_location`.
+
+**Cost.** About 30 bytes for each identifier and former member, up to 16,384 of them. A message to a removed bank needs a new id after its CNOR. A former member can still name that bank as its sender, as after a dated move; an answer that matches payments of both members gets PDNG.
+
+**Tests.** `a_copy_in_flight_never_settles_after_its_directory_entry_is_removed`, `a_removed_entry_that_cannot_have_accepted_a_message_leaves_its_id_unused`, `an_unpaid_payment_keeps_its_payload_after_its_sender_has_left_its_member`, `a_notice_is_not_delivered_again_once_its_receiver_is_a_member` and `directory_has_one_member_for_each_identifier_and_date`.
