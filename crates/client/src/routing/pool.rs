@@ -189,13 +189,28 @@ impl GatewayPool {
         if bundle.is_some() {
             approach_median(&mut self.median_ack_delay_ms, delay_ms);
         }
-        let prompt_ms = 2 * get_reordering_ms(self.timing) + self.min_connect_ms.unwrap_or(0) / 3;
+        let prompt_ms = self.get_prompt_ack_ms();
         let sample = (weight >= PROBE_WEIGHT && !self.is_own(index)).then(|| {
             let excess_ms_per_weight =
                 delay_ms.saturating_sub(prompt_ms) as f64 / f64::from(weight);
             UploadSample { sent_at_ms, excess_ms_per_weight }
         });
         Some((upload, sample))
+    }
+
+    /// Returns the longest time to an acknowledgement that shows no slow uplink.
+    fn get_prompt_ack_ms(&self) -> u64 {
+        2 * get_reordering_ms(self.timing) + self.min_connect_ms.unwrap_or(0) / 3
+    }
+
+    /// Returns whether the median upload is slow. A minority of gateways cannot cause that.
+    pub fn are_acks_slow(&self) -> bool {
+        self.median_ack_delay_ms > self.get_prompt_ack_ms()
+    }
+
+    /// Returns whether the gateway has yet to acknowledge an upload of `bundle`.
+    pub fn has_upload(&self, index: ValidatorIndex, bundle: BundleId) -> bool {
+        self.get_gateway(index).uploads.values().any(|upload| upload.bundle == Some(bundle))
     }
 
     /// Returns whether `index` may be the member's own validator, which is not behind its uplink.

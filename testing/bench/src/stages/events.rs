@@ -163,6 +163,9 @@ impl EventTimes {
     pub fn list_end_times_us(&self, id: TransferId, height: Height) -> Option<[Option<u64>; 6]> {
         let batches = self.batches.get(&id.as_u128())?;
         let get_step_time = |step| self.step_times_us.get(&(step, height)).copied();
+        // A height without a certificate of its own is certified by the next one that has one.
+        let mut certificates = (self.step_times_us)
+            .range((BlockStep::Certificate, height)..=(BlockStep::Certificate, Round::MAX));
         Some([
             batches.first().map(|(_, time_us)| *time_us),
             batches
@@ -174,7 +177,7 @@ impl EventTimes {
             get_step_time(BlockStep::Proposal),
             get_step_time(BlockStep::Vote),
             get_step_time(BlockStep::FinalizeVote),
-            get_step_time(BlockStep::Certificate),
+            certificates.next().map(|(_, time_us)| *time_us),
         ])
     }
 }

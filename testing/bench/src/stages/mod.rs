@@ -198,7 +198,7 @@ mod tests {
             (1100, Event::Block(BlockStep::Vote, 7)),
             (1110, Event::Block(BlockStep::Vote, 7)),
             (1150, Event::Block(BlockStep::FinalizeVote, 7)),
-            (1900, Event::Block(BlockStep::Certificate, 7)),
+            (1900, Event::Block(BlockStep::Certificate, 8)),
         ];
         let bytes: Vec<u8> = events.iter().flat_map(wire::to_bytes).collect();
         let times = EventTimes::decode(&bytes, 1000);

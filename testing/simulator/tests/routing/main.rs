@@ -5,7 +5,11 @@
 mod model;
 mod uplink;
 
-use std::{collections::BTreeSet, ops::Range, thread};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    thread,
+};
 
 use pelham_client::routing::{
     Action, GatewayEvent, Router, RouterConfig, Statistics, SubmitReason,
@@ -279,6 +283,20 @@ fn small_bank_with_a_byzantine_gateway_stays_under_two_seconds() {
             let p99_ms = report.get_percentile_ms(99);
             assert!(p99_ms < 2000, "{behavior:?}, seed {seed}: p99 is {p99_ms} ms");
         }
+    }
+}
+
+/// A transfer takes 690 ms here, and a new router expects 440.
+#[test]
+fn false_requests_do_not_make_every_bundle_of_a_slow_network_look_lost() {
+    for rate in [5, 50, 250] {
+        let build = |seed| Scenario {
+            byzantine: Behavior::Lying,
+            split_round_share: 0.0,
+            ..build_slow_attack(seed, rate)
+        };
+        let late_percent = merge_reports(&run_seeds(60, build)).0.get_late_percent();
+        assert!(late_percent < 2.0, "{rate}/s: {late_percent}% of the bundles are late");
     }
 }
 
@@ -701,6 +719,56 @@ fn measure_time_to_copy(ack_delay_ms: u64) -> (u64, usize) {
         }
     }
     panic!("the bundle was never copied");
+}
+
+/// The window is full for most of the burst. Every fourth gateway sends heartbeats but does not read.
+#[test]
+fn unread_bundles_of_a_burst_are_copied_soon_after_it_has_left_the_uplink() {
+    let gateway_order = ValidatorIndex::iter_first(GATEWAY_COUNT).collect();
+    let mut router =
+        Router::new(RouterConfig { gateway_order, timing: Timing::from_round_trip(30) });
+    let heartbeat = GatewayEvent::Heartbeat { certified_height: 0, is_ready: true };
+    let (mut acks, mut uploaded_at_ms) = (VecDeque::new(), BTreeMap::new());
+    let mut idle_at_ms = 0;
+    (0..100).for_each(|bundle| router.handle_bundle(0, bundle, 528));
+    for now_ms in (0..5000).step_by(10) {
+        for gateway in ValidatorIndex::iter_first(GATEWAY_COUNT) {
+            router.handle_event(now_ms, gateway, heartbeat);
+        }
+        while let Some((_, gateway)) = acks.pop_front_if(|ack: &mut (u64, _)| ack.0 <= now_ms) {
+            router.handle_event(now_ms, gateway, GatewayEvent::Received);
+        }
+        for bundle in 0..100 {
+            match uploaded_at_ms.get(&bundle) {
+                Some(time_ms) if now_ms >= time_ms + 300 => {
+                    router.handle_completion(now_ms, bundle)
+                }
+                None if now_ms.is_multiple_of(200) => {
+                    for gateway in
+                        ValidatorIndex::iter_first(GATEWAY_COUNT).filter(|x| x.0 % 4 != 3)
+                    {
+                        router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(bundle));
+                    }
+                }
+                _ => {}
+            }
+        }
+        for action in router.poll_actions(now_ms) {
+            let (bundle, gateway) = match action {
+                Action::Submit { bundle, gateway, .. } => (Some(bundle), gateway),
+                Action::Probe { gateway, .. } => (None, gateway),
+                _ => continue,
+            };
+            if gateway.0 % 4 != 3 {
+                idle_at_ms = idle_at_ms.max(now_ms) + if bundle.is_some() { 10 } else { 0 };
+                acks.push_back((idle_at_ms, gateway));
+                bundle.inspect(|&bundle| _ = uploaded_at_ms.entry(bundle).or_insert(idle_at_ms));
+            }
+        }
+    }
+    // The link carries the burst in 1 s.
+    let last_at_ms = uploaded_at_ms.values().max().unwrap();
+    assert!(uploaded_at_ms.len() == 100 && *last_at_ms < 1700, "{uploaded_at_ms:?}");
 }
 
 #[test]

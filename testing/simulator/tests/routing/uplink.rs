@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use pelham_client::routing::{Action, BundleId, GatewayEvent, Router, RouterConfig};
+use pelham_client::routing::{Action, BundleId, GatewayEvent, Router, RouterConfig, SubmitReason};
 use pelham_types::{Timing, ValidatorIndex};
 
 const STEP_MS: u64 = 10;
@@ -16,7 +16,6 @@ const SETTLEMENT_MS: u64 = 450;
 const REQUEST_INTERVAL_MS: u64 = 250;
 
 struct Bundle {
-    created_at_ms: u64,
     uploaded_at_ms: Option<u64>,
     /// Each with the time of its `Await`.
     standbys: Vec<(ValidatorIndex, u64)>,
@@ -27,17 +26,31 @@ fn get_link_share(gateway: ValidatorIndex) -> f64 {
     if gateway.0.is_multiple_of(3) { 10.0 } else { 1.0 }
 }
 
-/// Offers a bundle in each interval, as far as the router admits it, over a link that carries
-/// `capacity_ratio` times that load. Returns the settled share of the capacity, and the p99 in ms.
-fn run_uplink(capacity_ratio: f64) -> (f64, u64) {
+/// What a run has settled and uploaded.
+#[derive(Default)]
+struct Report {
+    /// The time at which each settled bundle was offered, and its latency.
+    results_ms: Vec<(u64, u64)>,
+    copy_count: usize,
+}
+
+/// Offers a bundle in each interval over a link that carries `get_capacity_ratio` of the time times
+/// that load. A bundle that the router does not admit is dropped if `is_shedding`, and waits otherwise.
+fn run_uplink(
+    duration_ms: u64,
+    get_capacity_ratio: impl Fn(u64) -> f64,
+    is_shedding: bool,
+) -> Report {
     let gateway_order = ValidatorIndex::iter_first(120).collect();
     let timing = Timing::from_round_trip(30);
     let mut router = Router::new(RouterConfig { gateway_order, timing });
-    let bundles_per_step = capacity_ratio * STEP_MS as f64 / BUNDLE_INTERVAL_MS as f64;
     // Each connection's uploads, with the part of a bundle that each has left.
     let mut links = BTreeMap::<ValidatorIndex, VecDeque<(BundleId, f64)>>::new();
-    let (mut bundles, mut latencies_ms) = (BTreeMap::<BundleId, Bundle>::new(), Vec::new());
-    for now_ms in (0..DURATION_MS).step_by(STEP_MS as usize) {
+    let (mut bundles, mut report) = (BTreeMap::<BundleId, Bundle>::new(), Report::default());
+    let mut offered_at_ms = 0;
+    for now_ms in (0..duration_ms).step_by(STEP_MS as usize) {
+        let bundles_per_step =
+            get_capacity_ratio(now_ms) * STEP_MS as f64 / BUNDLE_INTERVAL_MS as f64;
         let busy_links = links.iter().filter(|(_, uploads)| !uploads.is_empty());
         let total_share: f64 = busy_links.map(|(&gateway, _)| get_link_share(gateway)).sum();
         for (&gateway, uploads) in &mut links {
@@ -65,24 +78,28 @@ fn run_uplink(capacity_ratio: f64) -> (f64, u64) {
             if now_ms < uploaded_at_ms + SETTLEMENT_MS {
                 return true;
             }
-            latencies_ms.push(now_ms - bundle.created_at_ms);
+            report.results_ms.push((id, now_ms - id));
             router.handle_results(now_ms, id, BUNDLE_TRANSFERS as usize);
             router.handle_completion(now_ms, id);
             false
         });
-        if now_ms.is_multiple_of(BUNDLE_INTERVAL_MS)
+        if is_shedding {
+            offered_at_ms = now_ms.next_multiple_of(BUNDLE_INTERVAL_MS);
+        }
+        if offered_at_ms <= now_ms
             && bundles.len() as u64 * BUNDLE_TRANSFERS < router.get_window_size()
             && router.get_queue_size() > 0
         {
-            let bundle = Bundle { created_at_ms: now_ms, uploaded_at_ms: None, standbys: vec![] };
-            bundles.insert(now_ms, bundle);
-            router.handle_bundle(now_ms, now_ms, BUNDLE_WEIGHT);
+            bundles.insert(offered_at_ms, Bundle { uploaded_at_ms: None, standbys: vec![] });
+            router.handle_bundle(now_ms, offered_at_ms, BUNDLE_WEIGHT);
+            offered_at_ms += BUNDLE_INTERVAL_MS;
         }
         for action in router.poll_actions(now_ms) {
             match action {
                 Action::Connect(gateway) => _ = links.insert(gateway, VecDeque::new()),
                 Action::Disconnect(gateway) => _ = links.remove(&gateway),
-                Action::Submit { bundle, gateway, .. } => {
+                Action::Submit { bundle, gateway, reason } => {
+                    report.copy_count += usize::from(reason != SubmitReason::First);
                     links.get_mut(&gateway).unwrap().push_back((bundle, 1.0));
                 }
                 Action::Probe { gateway, .. } => {
@@ -95,6 +112,14 @@ fn run_uplink(capacity_ratio: f64) -> (f64, u64) {
             }
         }
     }
+    report
+}
+
+/// Returns the settled share of the capacity of a link that carries `capacity_ratio` times the load,
+/// and the p99 in ms.
+fn measure_constant_uplink(capacity_ratio: f64) -> (f64, u64) {
+    let report = run_uplink(DURATION_MS, |_| capacity_ratio, true);
+    let mut latencies_ms = Vec::from_iter(report.results_ms.iter().map(|result| result.1));
     latencies_ms.sort_unstable();
     let capacity = capacity_ratio.min(1.0) * (DURATION_MS / BUNDLE_INTERVAL_MS) as f64;
     (latencies_ms.len() as f64 / capacity, latencies_ms[latencies_ms.len() * 99 / 100])
@@ -103,13 +128,24 @@ fn run_uplink(capacity_ratio: f64) -> (f64, u64) {
 #[test]
 fn saturated_uplink_carries_mostly_new_bundles() {
     for capacity_ratio in [0.5, 0.8, 0.95] {
-        let (settled_share, _) = run_uplink(capacity_ratio);
+        let (settled_share, _) = measure_constant_uplink(capacity_ratio);
         assert!(settled_share > 0.8, "capacity_ratio {capacity_ratio}: {settled_share}");
     }
 }
 
 #[test]
 fn window_delays_no_bundle_on_a_sufficient_uplink() {
-    let (_, p99_ms) = run_uplink(1.1);
+    let (_, p99_ms) = measure_constant_uplink(1.1);
     assert!(p99_ms < SETTLEMENT_MS + 100, "p99 is {p99_ms} ms");
+}
+
+/// The spare 15% carries the backlog of those 2 s in 10 s.
+#[test]
+fn backlog_of_a_slow_period_drains_at_the_spare_capacity() {
+    let get_capacity_ratio = |now_ms| if (5000..7000).contains(&now_ms) { 0.1 } else { 1.0 } / 0.85;
+    let Report { results_ms, copy_count } = run_uplink(40_000, get_capacity_ratio, false);
+    let late = results_ms.iter().filter(|&&(_, latency_ms)| latency_ms > 1000);
+    let last_late_ms = late.map(|&(offered_at_ms, _)| offered_at_ms).max().unwrap();
+    assert!(last_late_ms < 7000 + 20_000, "a bundle of {last_late_ms} ms was late");
+    assert!(16 * copy_count < results_ms.len(), "{copy_count} copies of {}", results_ms.len());
 }
