@@ -270,6 +270,19 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "the changed PIN is tried again")]
+    fn known_issue_changed_pin_is_retried_if_the_token_returns_a_general_error() {
+        let mut results = LoginResults::default();
+        results.try_pin(Digest::ZERO, || Ok(())).unwrap();
+        for attempt_count in 0..10 {
+            _ = results.try_pin(Digest::ZERO, || {
+                assert!(attempt_count < 3, "the changed PIN is tried again");
+                Err(Error::Pkcs11(RvError::GeneralError, Function::Login))
+            });
+        }
+    }
+
+    #[test]
     fn pin_is_tried_again_only_if_it_has_worked_or_was_not_checked() {
         use RvError::{
             DeviceError, DeviceRemoved, GeneralError, PinIncorrect, UserAlreadyLoggedIn,

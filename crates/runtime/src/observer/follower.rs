@@ -157,8 +157,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn store_proves_accounts_after_a_crash() {
+    /// Follows 25 blocks, of which those with `has_certificate` have their own, and reopens the store.
+    fn expect_account_after_crash(has_certificate: fn(Height) -> bool) {
         let (mut chain, directory) = (TestChain::new(4, 0), tempfile::tempdir().unwrap());
         let disk = Arc::new(DiskFileSystem::open(directory.path()).unwrap());
         chain.add_random_blocks(25);
@@ -170,12 +170,26 @@ mod tests {
         let mut observer = open_store();
         for block in (1..=25).map(|height| chain.get_block(height)) {
             let block_task = observer.log_block(block, false).unwrap();
-            for task in order_tasks(block_task, Some(chain.certify_header(block.header))) {
+            let certified =
+                has_certificate(block.header.height).then(|| chain.certify_header(block.header));
+            for task in order_tasks(block_task, certified) {
                 observer.run_task(task).unwrap();
             }
         }
         drop(observer);
-        assert!(open_store().store.get_account(AccountId(1)).unwrap().is_some());
+        let account = open_store().store.get_account(AccountId(1)).unwrap();
+        assert!(account.is_some(), "the checkpoint's height is not certified");
+    }
+
+    #[test]
+    fn store_proves_accounts_after_a_crash() {
+        expect_account_after_crash(|_| true);
+    }
+
+    #[test]
+    #[should_panic(expected = "the checkpoint's height is not certified")]
+    fn known_issue_checkpoint_without_its_own_certificate_proves_no_account() {
+        expect_account_after_crash(|height| height % 10 == 5);
     }
 
     #[test]
