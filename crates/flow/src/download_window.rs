@@ -87,6 +87,11 @@ impl DownloadWindow {
         self.bytes_per_us.min(MAX_DOWNLOAD_BYTES as f64 / self.get_horizon_us())
     }
 
+    /// Returns the estimate of the rate at which responses arrive.
+    pub fn get_bytes_per_us(&self) -> f64 {
+        self.bytes_per_us
+    }
+
     /// Returns the size that the next request should have at most.
     pub fn get_part_bytes(&self) -> usize {
         (self.get_limit_bytes() / PARTS_PER_WINDOW).max(MIN_PART_BYTES)

@@ -14,20 +14,31 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use pelham_flow::{DownloadWindow, SendMark, config::MIN_PART_BYTES};
+use pelham_flow::{
+    DownloadWindow, SendMark,
+    config::{MAX_COPY_BYTES, MIN_PART_BYTES},
+};
 use pelham_types::{
     ValidatorIndex,
     client_protocol::{Cursor, MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS, PayloadResult},
 };
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, Semaphore, SemaphorePermit},
+    time::sleep,
+};
 
-use super::Reader;
+use super::{
+    Reader,
+    congestion::{Backlog, CongestionControl, StreamLoad},
+};
 use crate::{CertifiedEntry, ReadError};
 
 /// A smaller payload counts as this much, because it can cost each holder a read of its log.
 const MIN_PAYLOAD_BYTES: usize = MAX_PAGE_PAYLOAD_BYTES / MAX_PAGE_PAYLOADS;
 /// The payloads of interrupted reads are dropped once they exceed this.
 const MAX_RETAINED_BYTES: usize = 32 << 20;
+/// The bytes of the small reads that may be in flight outside the window, whose hedges nothing paces.
+const MAX_BYPASS_BYTES: usize = 2 * MAX_COPY_BYTES;
 /// The time between two checks for expired parts.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The read timeout leaves time for at least this many requests of a part.
@@ -36,8 +47,16 @@ const MIN_REQUESTS_PER_TIMEOUT: u32 = 3;
 const MAX_PACED_TIMEOUT_COUNT: u32 = 30;
 
 tokio::task_local! {
-    /// The queue of the stream for which this task reads, from [`Downloads::create_queue`].
-    pub(super) static STREAM_QUEUE: u64;
+    /// The stream for which this task reads.
+    pub(super) static STREAM_QUEUE: StreamQueue;
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct StreamQueue {
+    /// From [`Downloads::create_queue`].
+    pub number: u64,
+    /// Whether the stream has caught up with the ledger's entries, and takes pushes.
+    pub is_current: bool,
 }
 
 /// What a client's large reads share.
@@ -45,6 +64,8 @@ pub(super) struct Downloads {
     state: Mutex<SharedState>,
     /// Signals that another read may get the window.
     window_signal: Notify,
+    /// The unused part of [`MAX_BYPASS_BYTES`].
+    bypass_bytes: Semaphore,
 }
 
 struct SharedState {
@@ -53,6 +74,9 @@ struct SharedState {
     queues: VecDeque<(u64, BTreeSet<u64>)>,
     /// The time since which `queues` has not been empty.
     backlogged_since_us: Option<u64>,
+    /// The reads of current streams that have unsent payloads, by number.
+    backlogs: BTreeMap<u64, Backlog>,
+    load: StreamLoad,
     /// The last number of a read or a queue.
     last_number: u64,
     delivered_at_us: u64,
@@ -100,18 +124,31 @@ pub(super) fn get_charged_bytes(entry: &CertifiedEntry) -> usize {
     MIN_PAYLOAD_BYTES.max(entry.get_entry().instruction.payload_length as usize)
 }
 
+pub(super) fn is_stream_current() -> bool {
+    STREAM_QUEUE.try_with(|queue| queue.is_current) == Ok(true)
+}
+
 impl Downloads {
     pub fn new(horizon_us: u64) -> Self {
         let state = SharedState {
             window: DownloadWindow::new(horizon_us),
             queues: VecDeque::new(),
             backlogged_since_us: None,
+            backlogs: BTreeMap::new(),
+            load: StreamLoad::default(),
             last_number: 0,
             delivered_at_us: 0,
             retained: BTreeMap::new(),
             retained_bytes: 0,
         };
-        Self { state: Mutex::new(state), window_signal: Notify::new() }
+        let bypass_bytes = Semaphore::new(MAX_BYPASS_BYTES);
+        Self { state: Mutex::new(state), window_signal: Notify::new(), bypass_bytes }
+    }
+
+    /// Returns a permit if a read of `size_bytes` need not use the window.
+    pub fn try_bypass_window(&self, size_bytes: usize) -> Option<SemaphorePermit<'_>> {
+        (size_bytes <= MAX_COPY_BYTES).then_some(())?;
+        self.bypass_bytes.try_acquire_many(size_bytes as u32).ok()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -123,6 +160,22 @@ impl Downloads {
         let state = self.state.lock();
         let horizon_us = state.window.get_stall_timeout_us() / 2;
         state.backlogged_since_us.is_some_and(|since_us| now_us >= since_us + horizon_us)
+    }
+
+    /// Adds `load` to the period, if this task reads for a current stream.
+    pub fn record_load(&self, load: StreamLoad) {
+        if is_stream_current() {
+            let total = &mut self.state.lock().load;
+            total.certified_bytes += load.certified_bytes;
+            total.missing_bytes += load.missing_bytes;
+        }
+    }
+
+    /// Passes the period that ends at `now_us` to `control`.
+    pub fn end_period(&self, now_us: u64, control: &mut CongestionControl) {
+        let state = &mut *self.state.lock();
+        let (load, backlog) = (std::mem::take(&mut state.load), state.backlogs.values().next());
+        control.end_period(now_us, load, backlog.copied(), state.window.get_bytes_per_us());
     }
 
     pub fn record_push(&self, now_us: u64, size_bytes: usize) {
@@ -225,9 +278,14 @@ impl<'a> Download<'a> {
         let results = Vec::from_iter(entries.iter().map(take_retained));
         let unsent = BTreeSet::from_iter((0..entries.len()).filter(|&x| results[x].is_none()));
         let number = state.take_number();
+        if is_stream_current() {
+            let waiting_since_us = reader.replicas.get_time_us();
+            let ledger_time_us = entries[0].get_header().time_ms.saturating_mul(1000);
+            state.backlogs.insert(number, Backlog { waiting_since_us, ledger_time_us });
+        }
         Self {
             reader,
-            queue: STREAM_QUEUE.try_with(|queue| *queue).unwrap_or(number),
+            queue: STREAM_QUEUE.try_with(|queue| queue.number).unwrap_or(number),
             number,
             entries,
             results,
@@ -244,6 +302,9 @@ impl<'a> Download<'a> {
         let is_blocked = self.parts.iter().any(|part| part.state.lock().has_left_window);
         let is_paced = reader.is_paced();
         let mut state = reader.downloads.state.lock();
+        if self.unsent.is_empty() && !is_blocked {
+            state.backlogs.remove(&number);
+        }
         if self.unsent.is_empty() || is_blocked {
             if state.remove_read(number) {
                 reader.downloads.window_signal.notify_waiters();
@@ -355,6 +416,7 @@ impl<'a> Download<'a> {
 impl Drop for Download<'_> {
     fn drop(&mut self) {
         let mut state = self.reader.downloads.state.lock();
+        state.backlogs.remove(&self.number);
         if state.remove_read(self.number) {
             self.reader.downloads.window_signal.notify_waiters();
         }

@@ -14,6 +14,7 @@
 mod account_page;
 mod announcers;
 mod clock;
+mod congestion;
 mod connection;
 mod contents;
 mod download;

@@ -11,7 +11,8 @@ use pelham_types::{
 
 use super::{
     Reader,
-    download::{Part, get_charged_bytes},
+    congestion::StreamLoad,
+    download::{Part, get_charged_bytes, is_stream_current},
     fetch::{Fetch, InvalidResponse},
 };
 use crate::{CertifiedEntry, ReadError};
@@ -31,15 +32,41 @@ impl Reader {
         let is_empty = |x: &CertifiedEntry| !x.get_entry().instruction.has_stored_payload();
         let mut payloads = Vec::from_iter(entries.iter().map(|x| is_empty(x).then(Bytes::new)));
         let missing = self.claim_payloads(entries, &mut payloads);
+        self.record_load(entries, &missing);
         let (requested, others, due_at_us) = self.plan_reads(entries, missing);
+        let push_due_at_us = self.get_push_due_time_us(entries, &others);
         let select_entries =
             |indexes: &[usize]| indexes.iter().map(|&x| entries[x].clone()).collect();
         let (first, second) = tokio::try_join!(
             self.obtain_payloads(select_entries(&requested), due_at_us, validator),
-            self.obtain_payloads(select_entries(&others), 0, validator),
+            self.obtain_payloads(select_entries(&others), push_due_at_us, validator),
         )?;
         let obtained = requested.into_iter().zip(first).chain(others.into_iter().zip(second));
         Ok(merge_payloads(payloads, obtained))
+    }
+
+    /// Returns until when the payloads at `indexes` of `entries` are left to their pushes.
+    fn get_push_due_time_us(&self, entries: &[CertifiedEntry], indexes: &[usize]) -> u64 {
+        let is_incoming = |&index: &usize| {
+            entries[index].get_entry().instruction.creditor == self.endpoint.member
+        };
+        if !is_stream_current() || !indexes.iter().any(is_incoming) {
+            return 0;
+        }
+        self.replicas.get_time_us() + self.prefetcher.cache.lock().push_timeout_us
+    }
+
+    /// Records the incoming payloads of `entries`, of which those at `missing` have not arrived.
+    fn record_load(&self, entries: &[CertifiedEntry], missing: &[usize]) {
+        let get_incoming_bytes = |entry: &CertifiedEntry| {
+            let instruction = &entry.get_entry().instruction;
+            usize::from(instruction.creditor == self.endpoint.member)
+                * instruction.payload_length as usize
+        };
+        self.downloads.record_load(StreamLoad {
+            certified_bytes: entries.iter().map(get_incoming_bytes).sum(),
+            missing_bytes: missing.iter().map(|&index| get_incoming_bytes(&entries[index])).sum(),
+        });
     }
 
     /// Waits for the prefetch of `entries`, and fetches what is missing at `read_at_us`.
@@ -138,28 +165,29 @@ impl Reader {
         }
     }
 
-    /// Reads few `entries` at once, and more within the client's window.
+    /// Reads few `entries` at once if few others are in flight, and the rest within the client's window.
     async fn fetch_payloads(
         &self,
         entries: &[CertifiedEntry],
         validator: Option<ValidatorIndex>,
     ) -> Result<Vec<PayloadResult>, ReadError> {
         let charged_bytes: usize = entries.iter().map(get_charged_bytes).sum();
+        if charged_bytes == 0 {
+            return Ok(Vec::new());
+        }
+        let permit = self.downloads.try_bypass_window(charged_bytes);
         let is_urgent = charged_bytes <= MAX_PAGE_PAYLOAD_BYTES
             && !self.prefetcher.cache.lock().announcers.is_empty()
-            && (count_payload_bytes(entries) <= MAX_COPY_BYTES || self.downloads.is_idle());
-        match charged_bytes {
-            0 => Ok(Vec::new()),
-            1..=MAX_COPY_BYTES => {
-                match self.fetch_part(entries, validator, is_urgent, None).await {
-                    // Its own copies may fill a slow link.
-                    Err(ReadError::Timeout { .. }) if self.connections.is_any_receiving() => {
-                        self.download_payloads(entries, validator, false).await
-                    }
-                    result => result,
-                }
+            && (permit.is_some() || self.downloads.is_idle());
+        if permit.is_none() {
+            return self.download_payloads(entries, validator, is_urgent).await;
+        }
+        match self.fetch_part(entries, validator, is_urgent, None).await {
+            // Its own copies may fill a slow link.
+            Err(ReadError::Timeout { .. }) if self.connections.is_any_receiving() => {
+                self.download_payloads(entries, validator, false).await
             }
-            _ => self.download_payloads(entries, validator, is_urgent).await,
+            result => result,
         }
     }
 

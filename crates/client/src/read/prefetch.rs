@@ -30,6 +30,7 @@ use tokio::{
 use super::{
     Reader,
     announcers::{AnnouncerRanking, PeriodRecord},
+    congestion::CongestionControl,
     push_cache::{AnnouncedPayload, PayloadOrigin, PushCache, PushError, VerifiedPush},
 };
 
@@ -52,8 +53,15 @@ pub(super) struct Prefetcher {
     /// The candidates for announcers, in an order that a group of members shares.
     announcer_order: Vec<ValidatorIndex>,
     tasks: Mutex<Weak<PrefetchTasks>>,
+    demand: watch::Sender<PushDemand>,
+}
+
+/// What gateways should push.
+#[derive(Default)]
+struct PushDemand {
     /// The partition of each [`Subscription`].
-    partitions: watch::Sender<Vec<Partition>>,
+    partitions: Vec<Partition>,
+    is_paused: bool,
 }
 
 /// The payloads of `partition` are prefetched while a stream holds this.
@@ -78,9 +86,16 @@ impl Prefetcher {
     }
 }
 
+impl PushDemand {
+    fn get_partition(&self) -> Partition {
+        let partitions = self.partitions.iter().filter(|_| !self.is_paused);
+        partitions.fold(Partition::NONE, |united, partition| united | *partition)
+    }
+}
+
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.tasks.reader.prefetcher.partitions.send_modify(|partitions| {
+        self.tasks.reader.prefetcher.demand.send_modify(|PushDemand { partitions, .. }| {
             let index = partitions.iter().position(|partition| *partition == self.partition);
             partitions.swap_remove(index.expect("each subscription has added its partition"));
         });
@@ -95,7 +110,7 @@ impl Drop for PrefetchTasks {
 
 impl Reader {
     pub(super) fn subscribe_to_payloads(self: &Arc<Self>, partition: Partition) -> Subscription {
-        self.prefetcher.partitions.send_modify(|partitions| partitions.push(partition));
+        self.prefetcher.demand.send_modify(|demand| demand.partitions.push(partition));
         let mut current = self.prefetcher.tasks.lock();
         let tasks = current.upgrade().unwrap_or_else(|| {
             let mut tasks = JoinSet::new();
@@ -135,20 +150,18 @@ impl Reader {
 
     /// Runs until the connection to `validator` fails.
     async fn receive_payloads(&self, validator: ValidatorIndex) -> Result<(), PushError> {
-        let mut partitions = self.prefetcher.partitions.subscribe();
-        let unite =
-            |partitions: &[Partition]| partitions.iter().fold(Partition::NONE, |x, y| x | *y);
+        let mut demand = self.prefetcher.demand.subscribe();
         let subscribe = |partition| {
             self.connections.open_request(validator, ClientRequest::SubscribePayloads { partition })
         };
-        let mut partition = unite(&partitions.borrow());
+        let mut partition = demand.borrow().get_partition();
         let mut messages = subscribe(partition).await;
         let mut reads = FuturesUnordered::new();
         loop {
             tokio::select! {
                 Some(result) = reads.next() => result?,
-                Ok(()) = partitions.changed() => {
-                    let united = unite(&partitions.borrow());
+                Ok(()) = demand.changed() => {
+                    let united = demand.borrow().get_partition();
                     if std::mem::replace(&mut partition, united) != united {
                         messages = subscribe(united).await;
                     }
@@ -286,12 +299,14 @@ impl Reader {
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // The readers of a large bank's partitions each have their own announcers.
         let mut order = self.prefetcher.announcer_order.clone();
-        let partition = self.prefetcher.partitions.borrow().first().copied();
+        let partition = self.prefetcher.demand.borrow().partitions.first().copied();
         let offset = ANNOUNCER_COUNT * partition.map_or(0, Partition::get_first_bucket) as usize;
         let offset = offset.checked_rem(order.len()).unwrap_or(0);
         order.rotate_left(offset);
         let mut ranking = AnnouncerRanking::new(order);
         let (mut renewals, mut unresponsive) = (FuturesUnordered::new(), MemberSet::default());
+        let horizon_us = ReadTiming::new(self.endpoint.network.genesis.timing).download_horizon_us;
+        let mut congestion = CongestionControl::new(self.replicas.get_time_us(), horizon_us);
         let mut last_miss = (Instant::now(), self.get_pushed_payload_count());
         loop {
             tokio::select! {
@@ -302,9 +317,14 @@ impl Reader {
                 _ = timer.tick() => {}
             }
             let now_us = self.replicas.get_time_us();
+            self.downloads.end_period(now_us, &mut congestion);
+            let is_paused = !congestion.allows_pushes();
+            (self.prefetcher.demand)
+                .send_if_modified(|x| std::mem::replace(&mut x.is_paused, is_paused) != is_paused);
             // Announcements and their reads would take the link from the older payloads.
             let is_backlogged = self.downloads.is_backlogged(now_us);
             let mut cache = self.prefetcher.cache.lock();
+            cache.push_timeout_us = congestion.get_push_timeout_us();
             let record = std::mem::take(&mut cache.period);
             let PeriodRecord { claimed_count, miss_count, .. } = record;
             let announcer_count = cache.announcers.len();
@@ -319,6 +339,7 @@ impl Reader {
             }
             ranking.end_period(now_us, cache.announcers, unresponsive, &record);
             let is_needed = !is_backlogged
+                && congestion.allows_announcements()
                 && last_miss.0.elapsed() < Duration::from_micros(FAULT_MEMORY_US)
                 && cache.claimed_count - last_miss.1 < MAX_HIT_COUNT;
             cache.announcers =

@@ -83,6 +83,8 @@ pub(super) struct PushCache {
     /// Empty while no announcements are needed.
     pub announcers: MemberSet,
     pub period: PeriodRecord,
+    /// The time for which a current stream waits for a push after the certificate.
+    pub push_timeout_us: u64,
 }
 
 impl From<&Instruction> for PayloadKey {

@@ -11,7 +11,7 @@ use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use super::{
     ReadOptions, Reader, TransferContent,
     account_page::AccountPageQuery,
-    download::STREAM_QUEUE,
+    download::{STREAM_QUEUE, StreamQueue},
     follower::{PageResult, follow_ledger},
     prefetch::Subscription,
 };
@@ -87,7 +87,7 @@ pub struct TransferStream {
 struct Delivery {
     entries: Arc<[CertifiedEntry]>,
     size_bytes: usize,
-    queue: u64,
+    queue: StreamQueue,
     /// Empty after a failure.
     fetch: JoinSet<Result<Vec<TransferContent>, ReadError>>,
 }
@@ -222,8 +222,8 @@ impl TransferStream {
             return false;
         }
         let entries = self.entries.drain(..length).collect();
-        let mut delivery =
-            Delivery { entries, size_bytes, queue: self.queue, fetch: JoinSet::new() };
+        let queue = StreamQueue { number: self.queue, is_current: self.subscription.is_some() };
+        let mut delivery = Delivery { entries, size_bytes, queue, fetch: JoinSet::new() };
         delivery.start_fetch(&self.reader, self.options.read);
         self.deliveries.push_back(delivery);
         true

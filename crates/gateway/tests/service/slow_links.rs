@@ -7,7 +7,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -20,15 +20,16 @@ use pelham_client::{
 use pelham_execution::testing::EUR;
 use pelham_types::{
     AccountId, Network, ValidatorIndex,
-    client_protocol::{OBSERVER, PayloadResult},
+    client_protocol::{OBSERVER, PayloadResult, ServerMessage},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy},
     net::{TcpListener, TcpStream},
+    task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::fixture::{Fixture, TIMEOUT};
+use crate::fixture::{Fixture, TIMEOUT, wait_until};
 
 const MEMBER: AccountId = AccountId(2);
 const PAYLOAD_BYTES: usize = 2048;
@@ -204,6 +205,68 @@ async fn small_read_overtakes_a_backlog_of_the_same_client() {
         () = check_payloads(&client, small) => {}
     }
     assert!(link.get_byte_count() < backlog.len() * PAYLOAD_BYTES * 3 / 4);
+}
+
+/// Each read is small enough to bypass the window, and all of them take 4 s.
+#[tokio::test(start_paused = true)]
+async fn many_small_reads_cross_a_slow_link_with_few_copies() {
+    let (fixture, link) = (start_fixture().await, Link::new(250_000.0));
+    let entries = certify_backlog(&fixture, 2).await;
+    let (client, mut reads) = (create_remote_client(&fixture, [&link; 6]).await, JoinSet::new());
+    for part in entries.chunks(8) {
+        let (client, part) = (client.clone(), part.to_vec());
+        reads.spawn(async move { check_payloads(&client, &part).await });
+        sleep(Duration::from_millis(50)).await;
+    }
+    reads.join_all().await;
+    let factor = link.get_byte_count() as f64 / (entries.len() * PAYLOAD_BYTES) as f64;
+    assert!(factor < 3.0, "each payload was downloaded {factor} times");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stream_gets_no_pushes_while_it_is_behind() {
+    let (fixture, link) = (start_fixture().await, Link::new(500_000.0));
+    let push_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&push_count);
+    fixture.gateway.set_message_filter(Arc::new(move |message| {
+        let is_push = matches!(message, ServerMessage::PushedPayloads(_));
+        counter.fetch_add(is_push.into(), Ordering::SeqCst);
+        Some(Duration::ZERO)
+    }));
+    fixture.certify_block(Vec::new());
+    let creditor = create_remote_client(&fixture, [&link; 6]).await;
+    let mut stream =
+        creditor.stream_transfers(StreamOptions { include_payloads: true, ..Default::default() });
+    tokio::spawn(async move {
+        loop {
+            stream.next_page().await.unwrap();
+        }
+    });
+    let debtor = fixture.create_client(AccountId(3));
+    let is_next_payload_pushed = async || {
+        let earlier_count = push_count.load(Ordering::SeqCst);
+        drop(debtor.try_submit(Transfer::new(MEMBER, EUR, 1).with_payload("invoice")).unwrap());
+        wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
+        fixture.seal_queued_bundles();
+        sleep(Duration::from_millis(200)).await;
+        push_count.load(Ordering::SeqCst) > earlier_count
+    };
+    let wait_for_pushes = async |expected| {
+        let wait = async { while is_next_payload_pushed().await != expected {} };
+        let result = timeout(TIMEOUT, wait).await;
+        assert!(result.is_ok(), "a payload was never pushed = {expected}");
+    };
+    wait_for_pushes(true).await;
+    // No gateway pushes these 4 MiB.
+    let generate_bundle = |_| {
+        let mut chain = fixture.chain.lock();
+        let mut bundle = chain.generate_bundle(AccountId(4), 256, PAYLOAD_BYTES);
+        bundle.bundle.instructions.iter_mut().for_each(|x| x.creditor = MEMBER);
+        chain.sign_bundle(AccountId(4), bundle.bundle.instructions, bundle.payloads)
+    };
+    fixture.certify_block((0..8).map(generate_bundle).collect());
+    wait_for_pushes(false).await;
+    wait_for_pushes(true).await;
 }
 
 /// Reads `payload_count` payloads. Returns the number of times that each was downloaded.
