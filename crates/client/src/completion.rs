@@ -1,7 +1,7 @@
 //! The final entries of reserved and queued payments.
 //!
 //! While any caller waits, one stream follows the member's entries, so a payment costs no look-up. It reads
-//! only the buckets that callers have waited in, so the clients of a bank's partitions share its entries. A
+//! only the partition that callers have waited in, so the clients of a bank's partitions share its entries. A
 //! completion can precede its caller, so the latest ones are kept. Only a caller whose payment is
 //! older than those asks for its completion by id.
 
@@ -63,11 +63,15 @@ impl Coverage {
         }
     }
 
-    /// Adds the bucket of `id`, if it is new, from shortly before `min_height` on.
+    /// Adds the bucket of `id`, if it is new, from shortly before `min_height` on. Each addition restarts
+    /// the stream, so it takes the smallest `INDEX/COUNT` that has all buckets, which at least halves `COUNT`.
     fn add_bucket(&mut self, id: TransferId, min_height: Height) {
         if !self.partition.contains_id(id) {
-            let bucket = Partition::new(Partition::get_bucket(id), Partition::BUCKET_COUNT);
-            self.partition = self.partition | bucket.expect("a bucket is below their count");
+            let bucket = Partition::get_bucket(id);
+            let count = (2..=Partition::BUCKET_COUNT)
+                .rfind(|count| self.partition.iter_buckets().all(|x| x % count == bucket % count))
+                .unwrap_or(1);
+            self.partition = Partition::new(bucket % count, count).expect("count is 1 to 64");
             self.first_height =
                 self.first_height.max(min_height.saturating_sub(START_MARGIN_HEIGHTS));
             self.restart_height.get_or_insert(self.first_height);
@@ -251,6 +255,20 @@ async fn follow_completions(tracker: Arc<CompletionTracker>, reader: Arc<Reader>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn coverage_reaches_the_partition_of_its_callers_with_few_restarts() {
+        for count in 1..=Partition::BUCKET_COUNT {
+            let (expected, mut coverage) = (Partition::new(0, count).unwrap(), Coverage::new());
+            let ids = (0..64).map(|index| TransferId::from_u128(index * 37 % 64));
+            let restarts = ids.filter(|id| expected.contains_id(*id)).filter_map(|id| {
+                coverage.add_bucket(id, 100);
+                coverage.restart_height.take()
+            });
+            assert!(restarts.count() <= 7, "0/{count}");
+            assert_eq!(coverage.partition, expected);
+        }
+    }
 
     #[test]
     fn only_the_buckets_of_waiters_are_covered_and_only_from_their_restart() {
