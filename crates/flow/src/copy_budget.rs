@@ -100,6 +100,11 @@ impl CopyBudget {
         self.get_usage() < 0.5 && self.needless_factor < NEEDLESS_COPY_STEP
     }
 
+    /// Returns whether the debt postpones no copy.
+    pub fn has_room(&self) -> bool {
+        self.get_usage() < 1.0
+    }
+
     fn get_usage(&self) -> f64 {
         (self.debt_weight + self.pending_weight) / self.free_weight.max(1.0)
     }

@@ -52,6 +52,8 @@ pub enum Action {
     Submit { bundle: BundleId, gateway: ValidatorIndex, reason: SubmitReason },
     /// Send `gateway` a probe, because the upload of `bundle` is unacknowledged.
     Probe { bundle: BundleId, gateway: ValidatorIndex },
+    /// Send the gateway a probe without padding, because a large bundle is about to follow.
+    Ping(ValidatorIndex),
     /// Make `gateway` a standby of `bundle`.
     Await { bundle: BundleId, gateway: ValidatorIndex },
 }

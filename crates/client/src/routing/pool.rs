@@ -40,6 +40,17 @@ const INITIAL_FAILURE_RATE: f64 = 0.36;
 const FAILURE_MEMORY_MS: f64 = 120_000.0;
 /// The same for a standby's false requests, while the client is idle and so learns nothing new.
 const FALSE_REQUEST_MEMORY_MS: f64 = 5000.0;
+/// A client with several primaries connects to this many gateways for each, to find near ones.
+const CONNECTIONS_PER_PRIMARY: usize = 4;
+/// A gateway is late while over this share of its recent bundles were overtaken. One that
+/// slows down gradually raises the median latency too, so its bundles never count as failures.
+const MAX_OVERTAKEN_RATE: f64 = 0.6;
+/// The share at which a near gateway loses its preference. All Byzantine ones may be near.
+const MAX_NEAR_OVERTAKEN_RATE: f64 = 0.3;
+/// The time constant with which that share decays, because a gateway without bundles cannot improve it.
+const OVERTAKEN_MEMORY_MS: f64 = 20_000.0;
+/// No near gateway is preferred while this many more of them are failing than proven.
+const MAX_FAILING_NEAR_EXCESS: usize = 2;
 
 #[derive(Clone, Copy)]
 enum Connection {
@@ -67,6 +78,10 @@ pub(super) struct Upload {
 #[derive(Clone)]
 struct Gateway {
     connection: Connection,
+    /// Whether the current connection opened in half of the three configured round trips that it needs.
+    is_near: bool,
+    /// A moving average over the bundles that it was sent first: whether it was overtaken there.
+    overtaken_rate: f64,
     /// The tick that it has reported on the current connection, or 0.
     tick_ms: u64,
     /// A moving average over the bundles that it was sent.
@@ -113,6 +128,8 @@ impl GatewayPool {
     pub fn new(config: RouterConfig) -> Self {
         let gateway = Gateway {
             connection: Connection::Closed { retry_at_ms: 0 },
+            is_near: false,
+            overtaken_rate: 0.0,
             tick_ms: 0,
             failure_rate: INITIAL_FAILURE_RATE,
             uploads: BTreeMap::new(),
@@ -153,10 +170,20 @@ impl GatewayPool {
         self.responsive.len()
     }
 
-    /// Returns whether this is the connection's first heartbeat.
-    pub fn handle_heartbeat(&mut self, now_ms: u64, index: ValidatorIndex, height: Height) -> bool {
+    /// Returns whether this is the connection's first heartbeat with the `height` of a ready gateway.
+    pub fn handle_heartbeat(
+        &mut self,
+        now_ms: u64,
+        index: ValidatorIndex,
+        height: Option<Height>,
+    ) -> bool {
+        let gateway = &mut self.gateways[usize::from(index)];
+        if let Connection::Connecting { since_ms } = gateway.connection {
+            gateway.is_near |= 2 * (now_ms - since_ms) < 3 * self.timing.round_trip_ms;
+        }
+        let Some(height) = height else { return false };
         let connection = Connection::Open { heard_at_ms: now_ms, height };
-        let previous = std::mem::replace(&mut self.get_gateway_mut(index).connection, connection);
+        let previous = std::mem::replace(&mut gateway.connection, connection);
         let Connection::Connecting { since_ms } = previous else { return false };
         self.min_connect_ms = Some(self.min_connect_ms.unwrap_or(u64::MAX).min(now_ms - since_ms));
         true
@@ -184,7 +211,7 @@ impl GatewayPool {
     ) -> Option<(Upload, Option<UploadSample>)> {
         let gateway = self.get_gateway_mut(index);
         let (_, upload @ Upload { sent_at_ms, bundle, weight }) = gateway.uploads.pop_first()?;
-        gateway.max_upload_count = gateway.max_upload_count.saturating_add(1);
+        gateway.max_upload_count = gateway.max_upload_count.saturating_add((weight > 0).into());
         let delay_ms = now_ms - sent_at_ms;
         if bundle.is_some() {
             approach_median(&mut self.median_ack_delay_ms, delay_ms);
@@ -253,6 +280,7 @@ impl GatewayPool {
         self.get_gateway_mut(index).uploads.clear();
         self.get_gateway_mut(index).submit_count = 0;
         self.get_gateway_mut(index).tick_ms = 0;
+        self.get_gateway_mut(index).is_near = false;
         self.get_gateway_mut(index).connection =
             Connection::Closed { retry_at_ms: now_ms + RECONNECT_MS };
     }
@@ -288,6 +316,33 @@ impl GatewayPool {
     pub fn is_ack_overdue(&self, index: ValidatorIndex, sent_at_ms: u64) -> bool {
         let since_ms = self.get_gateway(index).uploads.values().next().map(|x| x.sent_at_ms);
         since_ms.is_some_and(|x| x <= sent_at_ms && x + self.get_ack_timeout_ms() < self.now_ms)
+    }
+
+    /// Returns the time in which a near gateway answers a ping, unless it is cut off or short of CPU time.
+    pub fn get_ping_timeout_ms(&self) -> u64 {
+        self.timing.round_trip_ms / 3
+    }
+
+    /// Returns whether a ping would show within its timeout that the gateway is reachable.
+    pub fn is_pingable(&self, index: ValidatorIndex) -> bool {
+        let gateway = self.get_gateway(index);
+        gateway.is_near
+            && gateway.uploads.is_empty()
+            && !self.is_own(index)
+            && !self.are_acks_slow()
+    }
+
+    fn is_ping_overdue(&self, index: ValidatorIndex) -> bool {
+        let oldest = self.get_gateway(index).uploads.values().next();
+        oldest.is_some_and(|x| {
+            x.weight == 0 && x.sent_at_ms + self.get_ping_timeout_ms() < self.now_ms
+        })
+    }
+
+    /// Records whether a bundle was overtaken at the gateway: most standbys asked for it, or it was refused.
+    pub fn record_overtaking(&mut self, index: ValidatorIndex, is_overtaken: bool) {
+        let rate = &mut self.get_gateway_mut(index).overtaken_rate;
+        *rate += (f64::from(u8::from(is_overtaken)) - *rate) / 8.0;
     }
 
     pub fn is_proven(&self, index: ValidatorIndex) -> bool {
@@ -327,6 +382,13 @@ impl GatewayPool {
         self.get_gateway_mut(index).await_sequence = self.request_count;
     }
 
+    fn are_near_gateways_failing(&self) -> bool {
+        let rates = self.gateways.iter().filter(|x| x.is_near).map(|x| x.failure_rate);
+        let proven_count = rates.clone().filter(|&rate| rate < INITIAL_FAILURE_RATE).count();
+        rates.filter(|&rate| rate > TOLERATED_FAILURE_RATE).count()
+            > proven_count + MAX_FAILING_NEAR_EXCESS
+    }
+
     fn update_ranking(&mut self, overtaken: MemberSet) {
         let RouterConfig { gateway_order, timing } = &self.config;
         let lag_blocks =
@@ -340,9 +402,15 @@ impl GatewayPool {
         // All clients of a heavy member have the same first gateway, so they avoid it.
         let is_shared = |index| self.spread > 1 && self.is_own(index);
         let get_rate = |index| self.get_gateway(index).failure_rate.max(TOLERATED_FAILURE_RATE);
+        let prefers_near = self.spread > 1 && !self.are_near_gateways_failing();
         responsive.sort_by_key(|&index| {
-            let is_late = overtaken.contains(index) || self.is_ack_overdue(index, self.now_ms);
-            (is_shared(index), (100.0 * get_rate(index)) as u8, is_late)
+            let Gateway { is_near, overtaken_rate, .. } = *self.get_gateway(index);
+            let is_late = overtaken.contains(index)
+                || self.is_ack_overdue(index, self.now_ms)
+                || self.is_ping_overdue(index)
+                || overtaken_rate > MAX_OVERTAKEN_RATE;
+            let is_preferred = prefers_near && is_near && overtaken_rate < MAX_NEAR_OVERTAKEN_RATE;
+            (is_shared(index), (100.0 * get_rate(index)) as u8, is_late, !is_preferred)
         });
         (self.responsive, self.overtaken) = (responsive, overtaken);
     }
@@ -355,8 +423,10 @@ impl GatewayPool {
         spread: usize,
         routes: impl Iterator<Item = &'a Route>,
     ) -> Vec<Action> {
-        let decay = (-((now_ms - self.now_ms) as f64) / FAILURE_MEMORY_MS).exp();
-        self.gateways.iter_mut().for_each(|Gateway { failure_rate, .. }| {
+        let [decay, overtaken_decay] = [FAILURE_MEMORY_MS, OVERTAKEN_MEMORY_MS]
+            .map(|memory_ms| (-((now_ms - self.now_ms) as f64) / memory_ms).exp());
+        self.gateways.iter_mut().for_each(|Gateway { failure_rate, overtaken_rate, .. }| {
+            *overtaken_rate *= overtaken_decay;
             *failure_rate = failure_rate.min(INITIAL_FAILURE_RATE).max(*failure_rate * decay)
         });
         (self.now_ms, self.spread) = (now_ms, spread);
@@ -377,7 +447,9 @@ impl GatewayPool {
         let failing_count =
             self.responsive.iter().filter(is_failing).count().min(spread + STANDBY_COUNT);
         let standby_count = STANDBY_COUNT + 1 + TIMEOUT_STANDBY_COUNT * timeout_count as usize;
-        let target_count = self.min_gateway_count.max(spread + failing_count + standby_count);
+        let primary_count = if spread > 1 { CONNECTIONS_PER_PRIMARY * spread } else { 1 };
+        let target_count =
+            self.min_gateway_count.max(primary_count + failing_count + standby_count);
         let connect_ms = MAX_GAP_MS / 2 + 4 * self.config.timing.round_trip_ms;
         let responsive: MemberSet = self.responsive.iter().copied().collect();
         let is_candidate = |&index: &ValidatorIndex| match self.get_gateway(index).connection {
@@ -388,10 +460,12 @@ impl GatewayPool {
             self.config.gateway_order.iter().copied().filter(is_candidate).collect();
         let (mut actions, mut earlier_count) = (Vec::new(), 0);
         for index in self.config.gateway_order.clone() {
+            let is_own = self.is_own(index);
             let connection = &mut self.get_gateway_mut(index).connection;
             let deadline_ms = match *connection {
                 Connection::Closed { retry_at_ms } => {
-                    if candidates.len() < target_count && now_ms >= retry_at_ms {
+                    // The own validator is the best gateway, also if others have replaced it.
+                    if (is_own || candidates.len() < target_count) && now_ms >= retry_at_ms {
                         candidates.insert(index);
                         *connection = Connection::Connecting { since_ms: now_ms };
                         actions.push(Action::Connect(index));
@@ -439,6 +513,16 @@ impl GatewayPool {
             let gateway = self.get_gateway(index);
             (gateway.uploads.len(), gateway.submit_sequence)
         })
+    }
+
+    /// Returns the best usable one of `pinged` that has acknowledged everything.
+    pub fn select_reachable(
+        &self,
+        pinged: MemberSet,
+        has_priority: bool,
+    ) -> Option<ValidatorIndex> {
+        self.iter_usable(has_priority)
+            .find(|&x| pinged.contains(x) && self.get_gateway(x).uploads.is_empty())
     }
 
     /// Returns the responsive gateway without an unfinished upload that has had none for the longest time.

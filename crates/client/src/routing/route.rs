@@ -18,8 +18,13 @@ pub(super) struct Route {
     pub primaries: MemberSet,
     /// Its latest upload, if that is large and unacknowledged, and its gateway is still a primary.
     pub upload: Option<PendingUpload>,
+    /// The gateways that were pinged before its first upload, and the time of the latest ping.
+    pub pinged: MemberSet,
+    pub pinged_at_ms: u64,
     /// Whether the bundle has ever had a primary.
     pub is_submitted: bool,
+    /// The time of its latest upload.
+    pub submitted_at_ms: u64,
     pub standbys: MemberSet,
     /// The number of `Await` requests so far.
     pub await_count: usize,

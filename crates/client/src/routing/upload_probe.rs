@@ -43,11 +43,16 @@ pub(super) fn get_upload_weight(weight: u32) -> u32 {
     weight.saturating_sub(SIGNATURE_WEIGHT)
 }
 
+/// Returns whether a copy of a bundle of `weight` costs much more than a probe.
+pub(super) fn is_large(weight: u32) -> bool {
+    get_upload_weight(weight) > 2 * PROBE_WEIGHT
+}
+
 impl PendingUpload {
-    /// Returns `None` for a bundle whose copy costs little more than a probe.
+    /// Returns `None` unless the bundle is large.
     pub fn new(now_ms: u64, gateway: ValidatorIndex, bundle_weight: u32) -> Option<Self> {
         let weight = get_upload_weight(bundle_weight);
-        (weight > 2 * PROBE_WEIGHT).then_some(Self {
+        is_large(bundle_weight).then_some(Self {
             gateway,
             started_at_ms: now_ms,
             weight,

@@ -7,9 +7,11 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use pelham_types::{
     Bundle, Height, ProofError, TransferId, ValidatorIndex,
-    client_protocol::{BlockEntries, ServerMessage},
+    client_protocol::{BlockEntries, ClientRequest, ServerMessage},
+    wire,
 };
 use tokio::{
     sync::mpsc,
@@ -47,6 +49,7 @@ struct Driver {
     bundles: BTreeMap<BundleId, PendingBundle>,
     links: BTreeMap<ValidatorIndex, Link>,
     link_count: u64,
+    ping_message: Arc<Bytes>,
     /// The ones with which `links` are authenticated.
     credentials: Arc<Credentials>,
     stale_key_handler: StaleKeyHandler,
@@ -74,6 +77,7 @@ pub(super) async fn run_driver(
     let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
     let (gateway_order, timing) =
         (endpoint.validator_order.clone(), endpoint.network.genesis.timing);
+    let ping = ClientRequest::Probe { padding: Bytes::new() };
     let mut driver = Driver {
         credentials: endpoint.get_credentials(),
         repeats: RepeatQueue::new(shared.max_bytes, endpoint.options.receipt_timeout),
@@ -84,6 +88,7 @@ pub(super) async fn run_driver(
         bundles: BTreeMap::new(),
         links: BTreeMap::new(),
         link_count: 0,
+        ping_message: Arc::new(wire::encode_message(&(0u64, ping)).into()),
         stale_key_handler,
         read_tasks: JoinSet::new(),
         signing_tasks: JoinSet::new(),
@@ -438,6 +443,7 @@ impl Driver {
                     let bundle = self.bundles.get_mut(&bundle).expect("the bundle is unfinished");
                     self.links[&gateway].send_submit(bundle.get_probe_message());
                 }
+                Action::Ping(gateway) => self.links[&gateway].send_submit(&self.ping_message),
                 Action::Await { bundle, gateway } => {
                     self.log_event(bundle, gateway, format_args!("Await"));
                     self.links[&gateway].send_await(&self.bundles[&bundle].await_message);

@@ -256,6 +256,89 @@ fn gateway_that_slows_down_gradually_is_replaced() {
 }
 
 #[test]
+fn small_bank_leaves_a_gateway_that_raises_its_median_latency_step_by_step() {
+    let build = |seed| Scenario {
+        byzantine: Behavior::Slowing,
+        split_round_share: 0.0,
+        ..build_slow_attack(seed, 250)
+    };
+    let p99_ms = merge_reports(&run_seeds(60, build)).0.get_percentile_ms(99);
+    assert!(p99_ms < 2000, "p99 is {p99_ms} ms");
+}
+
+#[test]
+fn large_bank_uses_near_gateways_and_sends_nothing_to_those_that_are_cut_off() {
+    let reports = run_seeds(SEED_COUNT, |seed| Scenario {
+        is_near: |gateway| gateway.0 % 3 == 0,
+        byzantine: Behavior::Honest,
+        silence_period_ms: Some(150),
+        ..build_slow_attack(seed, 2500)
+    });
+    let weights = reports.iter().flat_map(|report| &report.weight_by_gateway);
+    let near_weight: u64 = weights.clone().filter(|x| x.0.0 % 3 == 0).map(|x| x.1).sum();
+    let total_weight: u64 = weights.map(|x| x.1).sum();
+    assert!(10 * near_weight > 8 * total_weight, "{near_weight} of {total_weight}");
+    let copy_share = compute_copy_share(&reports);
+    assert!(copy_share < 0.01, "{copy_share} copies a bundle");
+}
+
+/// 33 of the 40 near gateways are Byzantine.
+#[test]
+fn near_byzantine_gateways_make_no_large_bank_late() {
+    for byzantine in BYZANTINE_BEHAVIORS.into_iter().chain([Behavior::Slowing]) {
+        let reports = run_seeds(8, |seed| Scenario {
+            is_near: |gateway| gateway.0 < 40,
+            byzantine,
+            split_round_share: 0.0,
+            ..build_slow_attack(seed, 2500)
+        });
+        let all = merge_reports(&reports).0;
+        let [p50_ms, p99_ms] = [50, 99].map(|percent| all.get_percentile_ms(percent));
+        assert!(p50_ms < 800 && p99_ms < 2000, "{byzantine:?}: {p50_ms} and {p99_ms} ms");
+    }
+}
+
+#[test]
+fn client_returns_to_its_own_gateway_after_others_have_replaced_it() {
+    let gateway_order = ValidatorIndex::iter_first(20).collect();
+    let mut router =
+        Router::new(RouterConfig { gateway_order, timing: Timing::from_round_trip(30) });
+    let heartbeat = GatewayEvent::Heartbeat { certified_height: 0, is_ready: true };
+    let mut connected = Vec::new();
+    for now_ms in (0..5000).step_by(20) {
+        for action in router.poll_actions(now_ms) {
+            match action {
+                Action::Connect(gateway @ ValidatorIndex(0)) if now_ms < 3000 => {
+                    router.handle_event(now_ms, gateway, GatewayEvent::Closed);
+                }
+                Action::Connect(gateway) => connected.push(gateway),
+                _ => {}
+            }
+        }
+        connected.iter().for_each(|&gateway| _ = router.handle_event(now_ms, gateway, heartbeat));
+    }
+    router.handle_bundle(5000, 1, 18);
+    let (gateway, reason) = (ValidatorIndex(0), SubmitReason::First);
+    assert_eq!(router.poll_actions(5000)[0], Action::Submit { bundle: 1, gateway, reason });
+}
+
+#[test]
+fn stalled_upload_fails_over_even_after_a_needless_copy() {
+    let (mut router, start_ms) = create_warm_router(30);
+    (40..42).for_each(|bundle| router.handle_bundle(start_ms, bundle, 18));
+    poll_router(&mut router, start_ms..start_ms + 300);
+    assert_eq!(request_copies(&mut router, start_ms + 300, 40..41), [40].into());
+    [41, 40].into_iter().for_each(|bundle| router.handle_completion(start_ms + 310, bundle));
+    poll_router(&mut router, start_ms + 320..start_ms + 400);
+    router.handle_bundle(start_ms + 400, 42, 18);
+    let failover_counts = [0, 80, 160].map(|age_ms| {
+        router.poll_actions(start_ms + 400 + age_ms);
+        router.get_statistics().failover_count
+    });
+    assert_eq!(failover_counts, [0, 0, 1]);
+}
+
+#[test]
 fn one_seed_replays_exactly() {
     let scenario = build_attack(7, Behavior::Intermittent, 50);
     assert_eq!(scenario.clone().run(), scenario.run());
@@ -707,6 +790,7 @@ fn measure_time_to_copy(ack_delay_ms: u64) -> (u64, usize) {
         }
         for action in router.poll_actions(now_ms) {
             match action {
+                Action::Ping(gateway) => acks.push((now_ms, gateway)),
                 Action::Probe { gateway, .. } => {
                     probe_count += 1;
                     acks.push((now_ms + ack_delay_ms, gateway));
@@ -756,7 +840,7 @@ fn unread_bundles_of_a_burst_are_copied_soon_after_it_has_left_the_uplink() {
         for action in router.poll_actions(now_ms) {
             let (bundle, gateway) = match action {
                 Action::Submit { bundle, gateway, .. } => (Some(bundle), gateway),
-                Action::Probe { gateway, .. } => (None, gateway),
+                Action::Probe { gateway, .. } | Action::Ping(gateway) => (None, gateway),
                 _ => continue,
             };
             if gateway.0 % 4 != 3 {

@@ -69,6 +69,8 @@ pub struct Scenario {
     pub duration_ms: u64,
     pub transfers_per_second: u64,
     pub own_gateway: ValidatorIndex,
+    /// Whether a connection to a gateway opens at once, and not after three round trips.
+    pub is_near: fn(ValidatorIndex) -> bool,
     /// The behavior of gateways 0 to 32.
     pub byzantine: Behavior,
     /// The time for which each random set of 10 honest gateways is cut off.
@@ -178,6 +180,7 @@ impl Scenario {
             duration_ms: 30_000,
             transfers_per_second: 50,
             own_gateway: ValidatorIndex(0),
+            is_near: |_| true,
             byzantine: Behavior::Honest,
             silence_period_ms: None,
             is_alternating: false,
@@ -510,7 +513,11 @@ impl Model {
         for action in self.router.poll_actions(self.now_ms) {
             match action {
                 Action::Connect(gateway) => {
-                    let link = Link { blocked_until_ms: self.now_ms + STEP_MS, ..Link::default() };
+                    let is_near = (self.scenario.is_near)(gateway);
+                    let connect_ms =
+                        STEP_MS + if is_near { 0 } else { 3 * self.scenario.round_trip_ms };
+                    let link =
+                        Link { blocked_until_ms: self.now_ms + connect_ms, ..Link::default() };
                     assert!(self.links.insert(gateway, link).is_none());
                     self.report.connect_count += 1;
                 }
@@ -520,6 +527,9 @@ impl Model {
                 | Action::Probe { bundle, gateway } => {
                     assert!(!self.bundles[bundle as usize].is_answered);
                     self.links.get_mut(&gateway).unwrap().requests.push(action);
+                }
+                Action::Ping(gateway) => {
+                    self.links.get_mut(&gateway).unwrap().requests.push(action)
                 }
             }
         }

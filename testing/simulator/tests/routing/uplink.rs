@@ -51,13 +51,14 @@ fn run_uplink(
     for now_ms in (0..duration_ms).step_by(STEP_MS as usize) {
         let bundles_per_step =
             get_capacity_ratio(now_ms) * STEP_MS as f64 / BUNDLE_INTERVAL_MS as f64;
-        let busy_links = links.iter().filter(|(_, uploads)| !uploads.is_empty());
+        let busy_links =
+            links.iter().filter(|(_, uploads)| uploads.front().is_some_and(|x| x.1 > 0.0));
         let total_share: f64 = busy_links.map(|(&gateway, _)| get_link_share(gateway)).sum();
         for (&gateway, uploads) in &mut links {
             let heartbeat = GatewayEvent::Heartbeat { certified_height: 0, is_ready: true };
             router.handle_event(now_ms, gateway, heartbeat);
             let Some((id, remainder)) = uploads.front_mut() else { continue };
-            *remainder -= bundles_per_step * get_link_share(gateway) / total_share;
+            *remainder -= bundles_per_step * get_link_share(gateway) / total_share.max(1.0);
             if *remainder <= 0.0 {
                 if let Some(bundle) = bundles.get_mut(id) {
                     bundle.uploaded_at_ms.get_or_insert(now_ms);
@@ -105,6 +106,9 @@ fn run_uplink(
                 Action::Probe { gateway, .. } => {
                     let remainder = 8.0 / f64::from(BUNDLE_WEIGHT);
                     links.get_mut(&gateway).unwrap().push_back((BundleId::MAX, remainder));
+                }
+                Action::Ping(gateway) => {
+                    links.get_mut(&gateway).unwrap().push_back((BundleId::MAX, 0.0))
                 }
                 Action::Await { bundle, gateway } => {
                     bundles.get_mut(&bundle).unwrap().standbys.push((gateway, now_ms));
