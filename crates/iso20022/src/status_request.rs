@@ -126,14 +126,17 @@ impl StatusQuery {
         Vec::from_iter(parties)
     }
 
-    /// Returns whether `InstdAgt` or `AppHdr/To` names another bank of the network than `signer`, and that
-    /// bank has had only one member.
-    pub fn names_receiver(&self, routing: Routing, signer: AccountId) -> bool {
-        let (find_member, receiver) =
-            (self.agents.check_senders(routing, signer), self.agents.get_receivers()[0].first());
-        let member = find_member.ok().zip(receiver).and_then(|(find, agent)| find(agent).ok()?);
-        member.is_some_and(|member| member != signer)
-            && receiver.is_some_and(|agent| agent.list_members(routing.configuration).len() == 1)
+    /// Returns each member that `InstdAgt` or `AppHdr/To` may stand for, if it names another bank of the network
+    /// than `signer`.
+    pub fn list_receiver_members(
+        &self,
+        routing: Routing,
+        signer: AccountId,
+    ) -> Option<BTreeSet<AccountId>> {
+        let find_member = self.agents.check_senders(routing, signer).ok()?;
+        let receiver = self.agents.get_receivers()[0].first()?;
+        (find_member(receiver).ok()?? != signer)
+            .then(|| receiver.list_members(routing.configuration))
     }
 
     /// Checks that `signer` sends the request. Returns the payment's debtor, and the other party

@@ -92,8 +92,9 @@ impl PreparedAnswer {
         let mut selections = try_join_all(Vec::from_iter(searches)).await?;
         let own = selections.iter().flatten().filter(|first| awaits_answer_of(first, member));
         let matched = own.clone().map(|first| first.get_entry().debtor).collect();
+        let senders = (!self.debtors.may_be_forwarded).then_some(named);
         let forwarded =
-            list_forwarded_payments(ledger, &self.answer.subject, named, &matched).await?;
+            list_forwarded_payments(ledger, &self.answer.subject, named, &matched, senders).await?;
         let matches = Vec::from_iter(own.chain(&forwarded));
         Ok(match matches[..] {
             [] => selections.swap_remove(0),

@@ -54,28 +54,35 @@ pub(crate) async fn list_elements(
 
 /// Returns the first entry of each reservation to the signing member whose location or else id `original` states, and
 /// whose debtor is not in `matched` and has sent it for a bank that stands for another of the `named` members. No other
-/// value is compared, because that debtor could make a comparison fail.
+/// value is compared, because that debtor could make a comparison fail. If the message names the payment's sender,
+/// `senders` are the members that this may stand for, and no other member is searched.
 pub(super) async fn list_forwarded_payments(
     ledger: &impl Ledger,
     original: &OriginalPayment,
     named: &BTreeSet<AccountId>,
     matched: &BTreeSet<AccountId>,
+    senders: Option<&BTreeSet<AccountId>>,
 ) -> Result<Vec<CertifiedEntry>, Unavailable> {
     let (configuration, member) = (ledger.get_configuration(), ledger.get_member());
+    let is_candidate = |debtor: &AccountId| {
+        *debtor != member && !matched.contains(debtor) && senders.is_none_or(|x| x.contains(debtor))
+    };
     let entries = match original.location {
         Some(location) => Vec::from_iter(ledger.find_entry_at(location).await?),
         None => {
-            let debtors = list_stated_debtors(ledger, original).await?.into_iter();
-            let searches = (debtors
-                .filter(|debtor| *debtor != member && !matched.contains(debtor)))
-            .map(|debtor| list_stated_entries(ledger, original, debtor));
+            let debtors = match senders {
+                Some(senders) => senders.clone(),
+                None => list_stated_debtors(ledger, original).await?,
+            };
+            let searches = (debtors.into_iter().filter(is_candidate))
+                .map(|debtor| list_stated_entries(ledger, original, debtor));
             try_join_all(Vec::from_iter(searches)).await?.concat()
         }
     };
     let mut payments = Vec::new();
     for first in entries {
         let debtor = first.get_entry().debtor;
-        if awaits_answer_of(&first, member) && !matched.contains(&debtor) {
+        if awaits_answer_of(&first, member) && is_candidate(&debtor) {
             let payload = ledger.read_content(&first).await?.payload.into_result();
             let members = list_debtor_members(&configuration, &payload.unwrap_or_default());
             payments

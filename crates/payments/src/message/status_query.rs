@@ -30,8 +30,9 @@ pub(super) struct PreparedQuery {
     counterparty: Option<AccountId>,
     /// The same query for the members that have settled for its banks on earlier dates.
     former_queries: Vec<Self>,
-    /// Whether only `OrgnlTxRef` names the other bank, or that bank has had several members. Any other member's payment may then name it too.
-    may_be_forwarded: bool,
+    /// The members that `InstdAgt` or `AppHdr/To` may stand for. If only `OrgnlTxRef` names the other bank, this is
+    /// `None`, and any member's payment may name that bank too.
+    receivers: Option<BTreeSet<AccountId>>,
 }
 
 impl PreparedMessage {
@@ -60,13 +61,12 @@ impl PreparedQuery {
             debtor,
             counterparty,
             former_queries: Vec::new(),
-            may_be_forwarded: false,
+            receivers: None,
         };
         let former_queries =
             query.list_former_parties(routing, signer).into_iter().map(build_former).collect();
-        let may_be_forwarded =
-            query.subject.location.is_none() && !query.names_receiver(routing, signer);
-        Ok(Self { query, debtor, counterparty, former_queries, may_be_forwarded })
+        let receivers = query.list_receiver_members(routing, signer);
+        Ok(Self { query, debtor, counterparty, former_queries, receivers })
     }
 
     pub async fn fetch_status(&self, ledger: &impl Ledger) -> TransactionStatus {
@@ -108,7 +108,7 @@ impl PreparedQuery {
                 (selection, former) => former.or(selection),
             };
         }
-        if self.may_be_forwarded && selection.is_ok() {
+        if self.query.subject.location.is_none() && selection.is_ok() {
             selection =
                 Box::pin(self.check_forwarded_payments(ledger, &matched)).await?.and(selection);
         }
@@ -131,8 +131,9 @@ impl PreparedQuery {
         let payers = BTreeSet::from_iter(queries.filter_map(find_payer));
         let matched = BTreeSet::from_iter(matched.iter().copied().filter_map(find_payer));
         let Some(&payer) = matched.first() else { return Ok(Ok(())) };
+        let (original, senders) = (&self.query.subject, self.receivers.as_ref());
         let forwarded =
-            list_forwarded_payments(ledger, &self.query.subject, &payers, &matched).await?;
+            list_forwarded_payments(ledger, original, &payers, &matched, senders).await?;
         let debtors = forwarded.first().map(|first| [payer, first.get_entry().debtor]);
         Ok(debtors.map(reject_ambiguous_debtor).map_or(Ok(()), Err))
     }
@@ -205,7 +206,7 @@ impl PreparedQuery {
             debtor: ledger.get_member(),
             counterparty: Some(sender),
             former_queries: Vec::new(),
-            may_be_forwarded: false,
+            receivers: None,
         };
         match query.select_return(ledger).await? {
             Ok(entry) => Ok(query.check_return(ledger, &entry).await?.map(|_| entry)),

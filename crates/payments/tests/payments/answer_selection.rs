@@ -197,3 +197,24 @@ fn a_former_member_of_the_sender_gets_no_status_of_the_current_members_payment()
         }
     }
 }
+
+#[test]
+fn a_third_members_payment_has_no_effect_on_a_message_that_names_a_moved_sender() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    let third_member = AccountId(3);
+    fixture.access_chain(|x| x.register_elements(third_member, [Some(IdElement::Uetr); 2]));
+    move_participant(&fixture, OTHER_DEBTOR);
+    move_participant(&fixture, DEBTOR);
+    let (message, id) = (PACS008.replace("BKAAZZ00", "SAVEZZ00"), UETR.parse().unwrap());
+    let forwarded = add_element(&message, &format_agent("InstgAgt", "BKADZZ00"));
+    let receiver = format_agent("InstdAgt", "SAVEZZ00");
+    let answer = build_acceptance(&receiver);
+    let banks = format_agent("DbtrAgt", "SAVEZZ00") + &format_agent("CdtrAgt", "BKABZZ00");
+    let elements = format!("{receiver}<OrgnlTxRef>{banks}</OrgnlTxRef></TxInf>");
+    let request = name_original(PACS028, &format!("UETR={UETR}")).replace("</TxInf>", &elements);
+    reserve_payment(&fixture, third_member, id, forwarded);
+    fixture.assert_statuses(CREDITOR, [(answer.clone(), "PDNG")]);
+    reserve_payment(&fixture, DEBTOR, id, message);
+    fixture.assert_statuses(CREDITOR, [(answer, "ACSC"), (request, "ACSC")]);
+    assert_eq!(fixture.list_outcomes(third_member).last(), Some(&Outcome::Reserved));
+}
