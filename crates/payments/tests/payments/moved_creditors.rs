@@ -200,3 +200,33 @@ fn a_notice_is_not_delivered_again_once_its_receiver_is_a_member() {
         assert_eq!(fixture.list_outcomes(DEBTOR), [Outcome::Delivered]);
     }
 }
+
+#[test]
+fn a_leg_stays_a_repeat_if_another_legs_creditor_branch_leaves_its_head_office() {
+    const BRANCH: &str = "BKABZZ00123";
+    let fixture = Fixture::new(Uetr);
+    let mut legs = [
+        (DEBTOR, Transfer::new(CREDITOR, EUR, 7)),
+        (OTHER_DEBTOR, Transfer::new(CREDITOR, EUR, 5)),
+    ];
+    for member in [OTHER_DEBTOR, DEBTOR] {
+        submit_legs(&fixture, member, &legs);
+    }
+    let entry = DirectoryEntry {
+        identifier: BRANCH.into(),
+        name: String::new(),
+        member: AccountId(2),
+        first_date: 0,
+        last_date: None,
+        payment_limits: Vec::new(),
+    };
+    let operation = Operation::ChangeDirectory { added: vec![entry], removed: Vec::new() };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+    (legs[1].1.creditor, legs[1].1.has_indirect_creditor) = (AccountId(2), true);
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let document = LinkDocument::new(legs.to_vec(), None).unwrap();
+    let document = document.with_creditor_names(&configuration, ["BKABZZ00", BRANCH]);
+    let own_legs = document.into_own_legs(DEBTOR).unwrap();
+    let results = fixture.run_session(DEBTOR, async |session| own_legs.settle_legs(session).await);
+    assert!(matches!(results[..], [TransferResult::Certified(_)]), "{results:?}");
+}
