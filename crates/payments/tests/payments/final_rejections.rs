@@ -100,6 +100,27 @@ fn a_copy_in_flight_never_settles_after_its_directory_entry_is_removed() {
 }
 
 #[test]
+fn a_replaced_entry_leaves_a_tombstone_only_if_its_member_loses_a_date() {
+    let today = (START_TIME_MS / 86_400_000) as u32;
+    let build_period = |(first_date, last_date)| {
+        Some(DirectoryEntry { first_date, last_date, ..build_entry(CREDITOR) })
+    };
+    let future = (today + 5, Some(today + 9));
+    for (before, after, expected) in [
+        (future, future, "ACSC"),
+        (future, (today + 4, None), "ACSC"),
+        ((today, Some(today + 9)), future, "RJCT AB03"),
+        ((today - 20, None), (today - 20, Some(today - 10)), "RJCT AB03"),
+    ] {
+        let fixture = Fixture::new(Uetr);
+        replace_entry(&fixture, build_period(before));
+        replace_entry(&fixture, build_period(after));
+        let text = PACS008.replace("BKABZZ00", "SAVEZZ00");
+        fixture.assert_statuses(DEBTOR, [(text, "RJCT CNOR"), (PACS008.into(), expected)]);
+    }
+}
+
+#[test]
 fn a_removed_entry_that_cannot_have_accepted_a_message_leaves_its_id_unused() {
     let fixture = Fixture::new(Uetr);
     replace_entry(&fixture, Some(build_entry(AccountId(2))));

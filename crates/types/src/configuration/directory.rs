@@ -152,16 +152,26 @@ impl Configuration {
     }
 }
 
-/// Returns one tombstone for each identifier and member of `former_entries`, unless that member has one of `entries`
-/// for all dates. So a change of only a name or a limit leaves none.
-fn list_tombstones(
+/// Returns one tombstone for each identifier and member of `former_entries`, unless that member has one of the sorted
+/// `entries` for the whole period, which for a tombstone is all dates. So a change of only a name or a limit leaves none.
+fn list_tombstones<'a>(
     entries: &[DirectoryEntry],
-    former_entries: &[DirectoryEntry],
+    former_entries: &'a [DirectoryEntry],
 ) -> Vec<DirectoryEntry> {
-    let undated = entries.iter().filter(|x| (x.first_date, x.last_date) == (0, None));
-    let mut known = BTreeSet::from_iter(undated.map(|x| (&x.identifier, x.member)));
-    let mut missing =
-        Vec::from_iter(former_entries.iter().filter(|x| known.insert((&x.identifier, x.member))));
+    let is_replaced = |former: &DirectoryEntry| {
+        let (first_date, last_date) = match former.is_tombstone() {
+            true => (0, u32::MAX),
+            false => (former.first_date, former.last_date.unwrap_or(u32::MAX)),
+        };
+        let end = entries.partition_point(|x| x.get_key() <= (&former.identifier, first_date));
+        (entries[..end].last()).is_some_and(|x| {
+            x.member == former.member && x.covers_date(&former.identifier, last_date)
+        })
+    };
+    let mut known = BTreeSet::new();
+    let is_missing =
+        |x: &&'a DirectoryEntry| !is_replaced(x) && known.insert((&x.identifier, x.member));
+    let mut missing = Vec::from_iter(former_entries.iter().filter(is_missing));
     if missing.len() > MAX_TOMBSTONE_COUNT {
         missing.retain(|entry| !entry.is_tombstone());
     }
