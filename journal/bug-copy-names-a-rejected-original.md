@@ -25,6 +25,6 @@ A link is sent only once, so its legs select their keys by look-ups first. Befor
 
 **Cost.** One more look-up for a conflict with a failed payment, and one for each leg that has a type key.
 
-**Still open.** A leg gets AM05 if an equal payment of its type is certified between that look-up and the link. The ledger fails a link for good if it skips one leg's group, so the leg cannot be sent again with another key.
+**Still open.** A leg gets AM05 if an equal payment of its type is certified between that look-up and the link. The ledger fails a link for good if it skips one leg's group, so the leg cannot be sent again with another key. Test: `known_issue_a_leg_is_a_duplicate_of_an_equal_payment_that_overtakes_its_link`.
 
 **Tests.** `a_copy_of_the_other_type_names_no_rejection_once_a_later_attempt_has_settled` and `a_leg_is_a_duplicate_only_of_a_payment_of_the_other_type`.

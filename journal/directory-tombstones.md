@@ -24,3 +24,4 @@ Such a reservation now counts as a match like a forwarded one, and is withheld i
 **Cost.** About 30 bytes for each identifier and former member, up to 16,384 of them. A message to a removed bank needs a new id after its CNOR. A former member can still name that bank as its sender, as after a dated move; an answer that matches payments of both members gets PDNG.
 
 **Tests.** `a_copy_in_flight_never_settles_after_its_directory_entry_is_removed`, `a_removed_entry_that_cannot_have_accepted_a_message_leaves_its_id_unused`, `an_unpaid_payment_keeps_its_payload_after_its_sender_has_left_its_member`, `a_notice_is_not_delivered_again_once_its_receiver_is_a_member` and `directory_has_one_member_for_each_identifier_and_date`.
+What remains under rule version 4 is in [`version_4_directory.rs`](../crates/payments/tests/payments/version_4_directory.rs).

@@ -23,3 +23,4 @@ mod requests;
 mod returns;
 mod selection;
 mod stricter_rules;
+mod version_4_directory;

@@ -47,7 +47,7 @@ fn deliver_transfer(fixture: &Fixture, transfer: Transfer, is_reserved: bool) ->
     read_entry(fixture, &entry)
 }
 
-fn read_entry(fixture: &Fixture, entry: &CertifiedEntry) -> CheckedContent {
+pub fn read_entry(fixture: &Fixture, entry: &CertifiedEntry) -> CheckedContent {
     fixture.run_session(CREDITOR, async |session| {
         let content = session.read_content(entry).await.unwrap();
         check_content(session, entry, &content).await.unwrap()

@@ -1,8 +1,14 @@
 //! No setting, lost key or earlier release lets a copy pay again, or gives it another payment's answer.
 
+use std::{future::poll_fn, pin::pin, sync::atomic::Ordering, task::Poll};
+
 use pelham_client::Transfer;
-use pelham_iso20022::{Funding, derive_custom_id};
-use pelham_payments::{Ledger, message::MessageLink, submit_funding};
+use pelham_iso20022::{Funding, Routing, derive_custom_id};
+use pelham_payments::{
+    Ledger,
+    message::{MessageLink, PreparedMessage},
+    submit_funding,
+};
 use pelham_types::{
     AccountId, DirectoryEntry,
     IdElement::{self, TransactionId, Uetr},
@@ -13,9 +19,9 @@ use crate::{
     examples::{
         CAMT056, PACS004, PACS008, add_element, build_message, format_agent, name_original,
     },
-    fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, build_submission},
+    fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, build_submission, summarize_report},
     links::submit_linked,
-    memory::Options,
+    memory::{Options, START_TIME_MS},
     open_payments::submit_transfer,
     requests::{
         Credit, CreditType, EUR, Original, Query,
@@ -142,6 +148,34 @@ fn a_leg_is_a_duplicate_only_of_a_payment_of_the_other_type() {
         fixture.execute_request(DEBTOR, &build_submission(other_type));
         assert_eq!(fixture.get_net_paid_amount(), paid_amount);
     }
+}
+
+/// See `journal/bug-copy-names-a-rejected-original.md`.
+#[test]
+fn known_issue_a_leg_is_a_duplicate_of_an_equal_payment_that_overtakes_its_link() {
+    let fixture = Fixture::with_elements([Uetr, IdElement::EndToEndId]);
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let [mut link, payment] = [&[2, 3][..], &[1]].map(|numbers| {
+        let transactions = Vec::from_iter(numbers.iter().map(|x| build_attempt(*x).into()));
+        let text = format_message(DEBTOR, &transactions);
+        PreparedMessage::new(Routing::new(&configuration, START_TIME_MS), DEBTOR, &text.into())
+    });
+    link.link_transactions(MessageLink::Transactions);
+    let report = fixture.run_session(DEBTOR, async |session| {
+        let mut pending_link = pin!(link.settle_transactions(session));
+        // The second leg's look-up starts after the first leg has selected its key.
+        poll_fn(|context| {
+            assert!(pending_link.as_mut().poll(context).is_pending());
+            match session.lookup_count.load(Ordering::Relaxed) {
+                ..2 => Poll::Pending,
+                _ => Poll::Ready(()),
+            }
+        })
+        .await;
+        assert_eq!(summarize_report(&payment.settle_transactions(session).await), "ACSC");
+        pending_link.await
+    });
+    assert!(summarize_report(&report).starts_with(CONFLICT), "{report:?}");
 }
 
 #[test]

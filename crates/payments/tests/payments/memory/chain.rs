@@ -19,8 +19,8 @@ use pelham_ledger::{Execution, IdClaim, Ledger, MemoryIndex, TransferIndex};
 use pelham_types::{
     AccountId, Authority, Batch, BatchName, BlockVersion, Bundle, ClockReading, Configuration,
     CurrencyCode, Digest, Entry, EntryRange, FaultBounds, FullBlock, Header, HeaderProof, Height,
-    IdElement, IdElements, Instruction, Network, OPERATOR, Operation, TransferId, ValidatorIndex,
-    development::DevelopmentNetwork,
+    IdElement, IdElements, Instruction, Network, OPERATOR, Operation, RULE_VERSION_5, RuleVersion,
+    TransferId, ValidatorIndex, development::DevelopmentNetwork,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -36,12 +36,18 @@ pub const START_TIME_MS: u64 = 1_767_225_600_000;
 const BUNDLE_LIFETIME_MS: u64 = 2000;
 
 /// A network without registrations, and its members' first keys.
-static GENESIS: LazyLock<(Network, Vec<SigningKey>)> = LazyLock::new(|| {
+static GENESIS: LazyLock<(Network, Vec<SigningKey>)> =
+    LazyLock::new(|| generate_network(RULE_VERSION_5));
+static VERSION_4_GENESIS: LazyLock<(Network, Vec<SigningKey>)> =
+    LazyLock::new(|| generate_network(4));
+
+fn generate_network(rule_version: RuleVersion) -> (Network, Vec<SigningKey>) {
     let bounds = FaultBounds::from_validator_count(MEMBER_COUNT).unwrap();
     let mut development = DevelopmentNetwork::generate(bounds, &mut ChaCha8Rng::seed_from_u64(0));
     development.genesis.id_element = None;
+    development.genesis.set_rule_version(rule_version);
     (Network::new(development.genesis).unwrap(), development.client_keys)
-});
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -50,7 +56,15 @@ pub struct Options {
     pub has_unique_transaction_id: bool,
     /// Whether blocks have version 3 until [`Chain::activate_current_rules`].
     pub has_legacy_entries: bool,
+    /// 4 or 5.
+    pub rule_version: RuleVersion,
     pub planted_bug: Option<PlantedBug>,
+}
+
+impl Options {
+    fn get_genesis(&self) -> &'static (Network, Vec<SigningKey>) {
+        if self.rule_version < RULE_VERSION_5 { &VERSION_4_GENESIS } else { &GENESIS }
+    }
 }
 
 impl Default for Options {
@@ -59,6 +73,7 @@ impl Default for Options {
             seed: 0,
             has_unique_transaction_id: true,
             has_legacy_entries: false,
+            rule_version: RULE_VERSION_5,
             planted_bug: None,
         }
     }
@@ -146,7 +161,7 @@ impl StoredEntry {
 
 impl Chain {
     pub(super) fn new(options: Options) -> Self {
-        let (network, client_keys) = &*GENESIS;
+        let (network, client_keys) = options.get_genesis();
         let ignores_keys = options.planted_bug == Some(PlantedBug::NonAtomicGroups);
         let build_key_file = |key: &SigningKey| KeyFile { keys: vec![key.clone()], first_index: 0 };
         let mut chain = Self {
@@ -239,7 +254,10 @@ impl Chain {
     pub(super) fn derive_fingerprint_keys(&self, member: AccountId) -> FingerprintKeys {
         let KeyFile { keys, first_index } = &self.key_files[usize::from(member)];
         let keys = keys.iter().enumerate().skip(usize::from(*first_index)).rev();
-        FingerprintKeys::new(GENESIS.0.id, keys.map(|(index, key)| (index as u16, key)))
+        FingerprintKeys::new(
+            self.options.get_genesis().0.id,
+            keys.map(|(index, key)| (index as u16, key)),
+        )
     }
 
     /// Funds `member` in EUR, or defunds it if `amount` is negative.
@@ -262,7 +280,8 @@ impl Chain {
     /// Gives `member` a new key. It keeps its earlier ones.
     pub fn rotate_key(&mut self, member: AccountId) {
         let key = SigningKey::generate(&mut self.rng);
-        self.apply_operation(member, Operation::build_rotation(&GENESIS.0.id, member, &key));
+        let network_id = self.options.get_genesis().0.id;
+        self.apply_operation(member, Operation::build_rotation(&network_id, member, &key));
         self.key_files[usize::from(member)].keys.push(key);
     }
 

@@ -40,6 +40,7 @@ pub fn simulate_seed(seed: u64, planted_bug: Option<PlantedBug>) -> History {
         has_unique_transaction_id: rng.random_bool(0.8),
         has_legacy_entries: rng.random_bool(0.4),
         planted_bug,
+        ..Options::default()
     };
     let registrations =
         [(); MEMBER_COUNT].map(|()| [(); 2].map(|()| *IdElement::ALL.choose(rng).unwrap()));

@@ -1,0 +1,103 @@
+//! Under rule version 4 a removed directory entry leaves no tombstone. See `journal/directory-tombstones.md`.
+
+use pelham_client::{Mode, Transfer, TransferResult};
+use pelham_iso20022::Routing;
+use pelham_payments::message::PreparedMessage;
+use pelham_types::{
+    AccountId, IdElement::Uetr, MemberIdentity, OPERATOR, Operation, RULE_VERSION_5,
+};
+
+use crate::{
+    examples::{PACS008, UETR},
+    fixture::{CREDITOR, DEBTOR, Fixture},
+    memory::{Options, START_TIME_MS},
+    moved_creditors::{move_bank, submit_legs},
+    open_payments::open_payment,
+    payloads::read_entry,
+    requests::EUR,
+};
+
+const PAIN013: &str = include_str!("../../../../examples/messages/pain013.xml");
+const OTHER_DEBTOR: AccountId = AccountId(3);
+
+/// Asserts that `is_correct` holds under rule version 5, but not under version 4. `member` first settles for CREDZZ00.
+fn assert_version_4_bug(member: AccountId, is_correct: impl Fn(&Fixture) -> bool) {
+    for rule_version in [4, RULE_VERSION_5] {
+        let fixture = Fixture::with_options(Options { rule_version, ..Options::default() });
+        fixture.register_members([Uetr; 2]);
+        move_bank(&fixture, Some(member));
+        assert_eq!(is_correct(&fixture), rule_version == RULE_VERSION_5, "version {rule_version}");
+    }
+}
+
+fn build_legs() -> [(AccountId, Transfer); 2] {
+    let indirect = Transfer { has_indirect_creditor: true, ..Transfer::new(CREDITOR, EUR, 5) };
+    [(DEBTOR, Transfer::new(CREDITOR, EUR, 7)), (OTHER_DEBTOR, indirect)]
+}
+
+fn is_conflict(fixture: &Fixture, legs: &[(AccountId, Transfer)]) -> bool {
+    matches!(submit_legs(fixture, DEBTOR, legs)[..], [TransferResult::Conflict(_)])
+}
+
+#[test]
+fn known_issue_a_copy_in_flight_settles_after_a_new_process_has_rejected_it() {
+    assert_version_4_bug(CREDITOR, |fixture| {
+        let text = PACS008.replace("BKABZZ00", "CREDZZ00");
+        let configuration = fixture.access_chain(|chain| chain.get_configuration());
+        let routing = Routing::new(&configuration, START_TIME_MS);
+        let original = PreparedMessage::new(routing, DEBTOR, &text.clone().into());
+        move_bank(fixture, None);
+        fixture.assert_statuses(DEBTOR, [(text, "RJCT CNOR")]);
+        fixture.run_session(DEBTOR, async |session| original.settle_transactions(session).await);
+        fixture.get_net_paid_amount() == 0
+    });
+}
+
+#[test]
+fn known_issue_a_notice_is_delivered_again_once_its_removed_receiver_is_a_member() {
+    assert_version_4_bug(CREDITOR, |fixture| {
+        let request = PAIN013.replace("BKAAZZ00", "CREDZZ00").replace("BKABZZ00", "BKAAZZ00");
+        fixture.assert_statuses(DEBTOR, [(request.clone(), "ACTC")]);
+        move_bank(fixture, None);
+        let (name, bic) = ("Harbor".into(), Some("CREDZZ00".into()));
+        let identity = MemberIdentity { name, bic, clearing_id: None };
+        let operation = Operation::RenameMember { member: AccountId(2), identity };
+        fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+        fixture.assert_statuses(DEBTOR, [(request, "ACTC")]);
+        fixture.list_outcomes(DEBTOR).len() == 1
+    });
+}
+
+#[test]
+fn known_issue_an_open_payment_loses_its_payload_after_its_sender_has_moved() {
+    assert_version_4_bug(DEBTOR, |fixture| {
+        let transfer = Transfer::new(CREDITOR, EUR, 12_550).with_id(UETR.parse().unwrap());
+        let transfer = transfer.with_payload(PACS008.replace("BKAAZZ00", "CREDZZ00"));
+        let first = open_payment(fixture, transfer, Mode::TwoPhase);
+        move_bank(fixture, Some(AccountId(2)));
+        read_entry(fixture, &first).payload.is_ok()
+    });
+}
+
+#[test]
+fn known_issue_a_links_retry_is_a_conflict_after_another_legs_creditor_has_moved() {
+    assert_version_4_bug(CREDITOR, |fixture| {
+        let mut legs = build_legs();
+        submit_legs(fixture, DEBTOR, &legs);
+        move_bank(fixture, Some(AccountId(2)));
+        legs[1].1.creditor = AccountId(2);
+        !is_conflict(fixture, &legs)
+    });
+}
+
+#[test]
+fn known_issue_a_link_with_an_unknown_creditor_gets_the_earlier_links_outcome() {
+    assert_version_4_bug(AccountId(2), |fixture| {
+        let mut legs = build_legs();
+        legs[1].1.has_indirect_creditor = false;
+        submit_legs(fixture, DEBTOR, &legs);
+        move_bank(fixture, None);
+        (legs[1].1.creditor, legs[1].1.has_indirect_creditor) = (OPERATOR, true);
+        is_conflict(fixture, &legs)
+    });
+}
