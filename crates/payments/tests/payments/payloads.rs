@@ -308,6 +308,20 @@ fn a_sender_with_several_members_must_state_no_location() {
     assert_eq!(deliver_transfer(&fixture, transfer, true).payload, Err(Sender.into()));
 }
 
+/// See `journal/bug-own-clearing-reference-after-a-move.md`.
+#[test]
+fn known_issue_a_moved_senders_own_clearing_reference_withholds_its_unpaid_payload() {
+    let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
+    let message = message.replace("</PmtId>", "<ClrSysRef>20270110-17</ClrSysRef></PmtId>");
+    for (first_member, expected) in [(DEBTOR, None), (AccountId(2), Some(Sender.into()))] {
+        let fixture = Fixture::new(IdElement::Uetr);
+        move_participant(&fixture, first_member);
+        move_participant(&fixture, DEBTOR);
+        let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message.clone());
+        assert_eq!(deliver_transfer(&fixture, transfer, true).payload.err(), expected);
+    }
+}
+
 #[test]
 fn an_unpaid_payment_keeps_its_payload_after_its_sender_has_left_its_member() {
     let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
