@@ -12,3 +12,7 @@ One machine cannot answer this, because its cores and its disk limit 120 validat
 
 **Question.** What do the frame thread of a machine with steal time, the slowest bundles and a two-phase payment wait for? Which prototypes shorten those waits? Do retries delay new transfers at n = 120?
 Only these machines have steal time, tunnels and no spare voter.
+
+## Third cluster
+
+**Question.** Which of the prototypes that the traces led to shorten a round or a transfer? How much of the latency under attack remains if no honest machine is starved?
