@@ -2,7 +2,7 @@
 //!
 //! The store chooses the batches, newest first. Each step reconstructs their bundles and stores
 //! this validator's chunks. Steps are paced by the bandwidth that the ledger's load leaves, and by
-//! the time for which they wait for a core.
+//! the time for which they wait for a core or for the link.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +10,8 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use pelham_crypto::erasure::Chunk;
 use pelham_execution::{MissingBatch, PayloadCommitment, RepairedBatch, Store, StoreError};
-use pelham_types::{Height, ValidatorIndex};
+use pelham_flow::config::ReadTiming;
+use pelham_types::{Height, Timing, ValidatorIndex};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{
@@ -48,6 +49,11 @@ const URGENT_CONCURRENT_GROUPS: usize = 6;
 /// A routine step lasts at least this multiple of its CPU time, and of the time it waited for a core.
 const CPU_TIME_FACTOR: u32 = 2;
 const CPU_WAIT_FACTOR: u32 = 4;
+/// A routine step pauses for this multiple of the time by which its download was slower than on an idle
+/// link of the required speed. So it takes little of a link that is slower, or that has a backlog.
+const LINK_WAIT_FACTOR: u32 = 16;
+/// Bounds that pause, which faulty holders can cause too.
+const MAX_LINK_PAUSE: Duration = Duration::from_secs(5);
 /// Further unrecoverable heights keep counting as lost.
 const MAX_UNRECOVERABLE_HEIGHTS: usize = 1 << 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -102,6 +108,13 @@ fn get_repair_rate(entries_per_second: f64, is_urgent: bool) -> f64 {
             ROUTINE_BYTES_PER_SECOND * share.clamp(0.002, 1.0)
         }
     }
+}
+
+/// Returns the pause after a routine download of `cost_bytes` that took `fetch_time`.
+fn get_link_pause(timing: Timing, cost_bytes: usize, fetch_time: Duration) -> Duration {
+    let expected_time = Duration::from_micros(ReadTiming::new(timing).slice_hedge_us)
+        + Duration::from_secs_f64(cost_bytes as f64 / LINK_BYTES_PER_SECOND);
+    (LINK_WAIT_FACTOR * fetch_time.saturating_sub(expected_time)).min(MAX_LINK_PAUSE)
 }
 
 /// Limits how often routine steps start.
@@ -220,8 +233,8 @@ impl SyncService {
             let start_at = *next_group_at.lock();
             *next_group_at.lock() += transfer_time;
             sleep_until(start_at).await;
-            let (chunks, cpu_pause) = self.recompute_chunks(group, is_urgent).await;
-            *next_group_at.lock() += cpu_pause.saturating_sub(transfer_time);
+            let (chunks, pause) = self.recompute_chunks(group, is_urgent).await;
+            *next_group_at.lock() += pause.saturating_sub(transfer_time);
             chunks
         };
         let repairs = Vec::from_iter(split_into_requests(&bundles).into_iter().map(repair_group));
@@ -298,7 +311,13 @@ impl SyncService {
         // One withheld batch makes many validators repair at once, which should open no connection.
         let holders =
             if is_urgent { &self.background_holders } else { self.select_holders(bundles) };
+        let started_at = Instant::now();
         let chunk_sets = holders.fetch_chunks(bundles).await;
+        let cost_bytes = estimate_cost_bytes(&self.network, bundles);
+        let link_pause = match is_urgent {
+            true => Duration::ZERO,
+            false => get_link_pause(self.network.genesis.timing, cost_bytes, started_at.elapsed()),
+        };
         let (network, own_index) = (Arc::clone(&self.network), self.own_index);
         let compute_chunk =
             move |(bundle, chunks)| match reconstruct_bundle(&network, &bundle, &chunks) {
@@ -317,7 +336,7 @@ impl SyncService {
         // Concurrent groups wait at the same time, and each adds its own pause.
         let (cpu_factor, wait_factor) =
             if is_urgent { (1, 1) } else { (CPU_TIME_FACTOR, CPU_WAIT_FACTOR) };
-        (chunks, cpu_factor * cpu_time + wait_factor * wait_time)
+        (chunks, cpu_factor * cpu_time + wait_factor * wait_time + link_pause)
     }
 }
 
@@ -373,6 +392,18 @@ mod tests {
         assert_eq!(list_step_times_s(0, ValidatorIndex(119)).len(), 60);
         assert_eq!(list_step_times_s(30, ValidatorIndex(0)), [0, 30]);
         assert_eq!(list_step_times_s(30, ValidatorIndex(100)), [25, 55]);
+    }
+
+    #[test]
+    fn routine_repair_takes_little_of_a_slow_link_and_is_not_slowed_on_a_fast_one() {
+        let timing = Timing::from_round_trip(30);
+        let get_link_share = |link_bytes_per_second: f64| {
+            let transfer_time = Duration::from_secs_f64(1e6 / link_bytes_per_second);
+            let pause = get_link_pause(timing, 1_000_000, transfer_time + Duration::from_millis(60));
+            transfer_time.div_duration_f64(transfer_time + pause)
+        };
+        assert_eq!(get_link_share(LINK_BYTES_PER_SECOND), 1.0);
+        assert!([10e6, 5e6, 2e6].map(get_link_share).iter().all(|share| *share < 0.11));
     }
 
     #[test]
