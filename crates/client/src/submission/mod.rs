@@ -10,7 +10,8 @@
 //!
 //! Three classes of requests never wait behind each other. Those with *priority*, which answer or stop
 //! payments, have their own window and bundles. Retries leave the window for the queue of `repeats`
-//! once a gateway reports that their ids are used. All others are payments.
+//! once a gateway reports that their ids are used, and wait in `pending_ids` while their originals have no
+//! result. All others are payments.
 
 mod bundler;
 mod comparison;
@@ -22,6 +23,7 @@ mod ledger_clock;
 mod link;
 mod migration;
 mod pending_bundle;
+mod pending_ids;
 mod repeats;
 mod stale_keys;
 
@@ -49,6 +51,7 @@ use self::{
     item::{Item, get_sent_link},
     ledger_clock::{LedgerClock, SubmissionClock},
     migration::MigrationCheck,
+    pending_ids::{IdGuard, PendingIds},
     stale_keys::StaleKeyHandler,
 };
 pub use self::{intake::Overload, key_refresh::get_key_retirement_time};
@@ -82,6 +85,7 @@ struct Caller {
     fallback: Option<Box<TransferResult>>,
     /// Released with the result.
     slot: Option<WindowSlot>,
+    id_guard: Option<IdGuard>,
     /// Whether it has called a function that waits for room, and so slows down with the client.
     has_backpressure: bool,
 }
@@ -91,6 +95,7 @@ pub(crate) struct Submitter {
     shared: Arc<SharedState>,
     /// Bounded by `SharedState::free_bytes`.
     transfers: mpsc::UnboundedSender<Item>,
+    pending_ids: Arc<PendingIds>,
     receipt_timeout: Duration,
     comparator: Arc<Comparator>,
     migration_check: Arc<MigrationCheck>,
@@ -132,12 +137,16 @@ impl Caller {
     fn new(responder: Responder, deadline: Instant) -> Self {
         let admitted_at = Instant::now();
         let (responder, fallback, slot) = (Some(responder), None, None);
-        Self { responder, admitted_at, deadline, fallback, slot, has_backpressure: false }
+        Self { responder, admitted_at, deadline, fallback, slot, id_guard: None, has_backpressure: false }
+    }
+
+    fn leave_window(&mut self) {
+        (self.slot, self.id_guard) = (None, None);
     }
 
     /// Delivers `result`, unless the caller already has one.
     fn send_result(&mut self, result: TransferResult) {
-        self.slot = None;
+        self.leave_window();
         let result = result.separate_open();
         match self.responder.take() {
             // The caller may have dropped the future.
@@ -156,6 +165,7 @@ impl Caller {
             deadline: self.deadline,
             fallback: None,
             slot,
+            id_guard: self.id_guard.take(),
             has_backpressure: self.has_backpressure,
         }
     }
@@ -229,6 +239,7 @@ impl Submitter {
         Self {
             shared,
             transfers,
+            pending_ids: Arc::default(),
             receipt_timeout,
             comparator,
             migration_check,
@@ -366,7 +377,7 @@ impl Submitter {
         item[0].1.slot = Some(slot);
         if self.needs_migration(&item) {
             self.queue_after_migration_check(item);
-        } else if let Err(mut error) = self.transfers.send(item) {
+        } else if let Err(mut error) = self.pending_ids.queue_item(item, &self.transfers) {
             // The error is the callers' only result.
             error.0.iter_mut().for_each(|(_, caller)| caller.responder = None);
             return Err(SubmitError::Stopped);

@@ -298,7 +298,7 @@ impl PendingBundle {
     /// Releases the window's slots. If `is_shedding`, callers without backpressure get `Unknown`.
     pub fn leave_window(&mut self, is_shedding: bool) {
         for SentTransfer { caller, .. } in &mut self.transfers {
-            caller.slot = None;
+            caller.leave_window();
             if is_shedding && caller.is_waiting() && !caller.has_backpressure {
                 self.unanswered_count -= 1;
                 caller.send_result(TransferResult::Unknown);

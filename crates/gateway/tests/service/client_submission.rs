@@ -41,9 +41,10 @@ async fn concurrent_submissions_of_one_id_agree_on_the_first_entry() {
     let client = fixture.create_client(AccountId(2));
     let original = Transfer::new(AccountId(3), EUR, 100).with_payload("original");
     let changed = original.clone().with_payload("changed");
-    // Nothing yields between these calls, so all four transfers share a bundle.
+    // Nothing yields between these calls, and their keys differ, so all four transfers share a bundle.
     let pending = [&original, &changed, &original, &changed]
-        .map(|transfer| client.try_submit(transfer.clone()).unwrap());
+        .map(|transfer| transfer.clone().with_keys([pelham_types::TransferId::now_v7()]))
+        .map(|transfer| client.try_submit(transfer).unwrap());
     for (index, pending) in pending.into_iter().enumerate() {
         let entry = match (index % 2, pending.await) {
             (0, TransferResult::Certified(entry)) | (1, TransferResult::Conflict(entry)) => entry,

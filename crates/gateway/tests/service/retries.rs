@@ -134,6 +134,21 @@ async fn payment_that_shares_a_bundle_with_a_pending_retry_gets_its_own_receipt(
 }
 
 #[tokio::test]
+async fn retry_of_a_pending_payment_enters_no_batch() {
+    let (fixture, retry, later) = (start_fixture().await, build_payment(), build_payment());
+    let client = fixture.create_client(DEBTOR);
+    let pending = submit_together(&client, &[retry.clone(), retry.clone(), later.clone()]);
+    wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
+    let first = fixture.sink.bundles.lock()[0].bundle.clone();
+    assert_eq!(Vec::from_iter(first.instructions.iter().map(|x| x.id)), [retry.id, later.id]);
+    drop(client);
+    fixture.start_certifying();
+    for payment in pending {
+        assert_settled(payment).await;
+    }
+}
+
+#[tokio::test]
 async fn payments_settle_although_a_gateway_claims_that_their_ids_are_used() {
     for claimed_count in [0, 1, 3] {
         let (fixture, payments) = (start_fixture().await, [(); 3].map(|()| build_payment()));
