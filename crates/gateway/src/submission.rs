@@ -105,13 +105,16 @@ impl Gateway {
         self: &Arc<Self>,
         requester: Requester,
         ids: Vec<TransferId>,
+        may_have_new_ids: bool,
     ) {
         self.wait_for_budget(&requester).await;
         self.charge_budget(&requester, Duration::ZERO);
         match self.state.admit_ids(self.get_time_ms(), &requester, ids) {
-            Ok(waiter) => {
-                drop(tokio::spawn(Arc::clone(self).answer_from_index(waiter, None, false)))
-            }
+            Ok(waiter) => drop(tokio::spawn(Arc::clone(self).answer_from_index(
+                waiter,
+                None,
+                may_have_new_ids,
+            ))),
             Err(refusal) => requester.send_message(&ServerMessage::Refused(refusal)),
         }
     }

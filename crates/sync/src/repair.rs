@@ -399,7 +399,8 @@ mod tests {
         let timing = Timing::from_round_trip(30);
         let get_link_share = |link_bytes_per_second: f64| {
             let transfer_time = Duration::from_secs_f64(1e6 / link_bytes_per_second);
-            let pause = get_link_pause(timing, 1_000_000, transfer_time + Duration::from_millis(60));
+            let pause =
+                get_link_pause(timing, 1_000_000, transfer_time + Duration::from_millis(60));
             transfer_time.div_duration_f64(transfer_time + pause)
         };
         assert_eq!(get_link_share(LINK_BYTES_PER_SECOND), 1.0);

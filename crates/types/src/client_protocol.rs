@@ -176,10 +176,11 @@ pub enum ClientRequest {
     /// anything else, such as chunks, is refused.
     Ledger(#[borsh(deserialize_with = "read_ledger_request")] Box<PeerRequest>),
     /// Asks for the `Outcomes` of the member's `ids`, and then `PartlyExecuted` if some id has none. It
-    /// waits for the member's budget for retries.
+    /// waits for the member's budget for retries, unless it `may_have_new_ids`: then it is answered like a `Submit`.
     Receipts {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         ids: Vec<TransferId>,
+        may_have_new_ids: bool,
     },
     /// Returns the entries at `cursors`, which must ascend.
     EntriesAt {

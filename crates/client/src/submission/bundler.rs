@@ -99,7 +99,10 @@ pub(super) async fn run_bundler(
                 async move { timeout_at(deadline, submission_clock.wait_for_reading()).await };
             clock_read = Some(tokio::spawn(read).map(drop));
         }
-        for items in split_into_bundles(items, max_transfers, times.latest_ms) {
+        // A transfer that has left a bundle of retries must not join the next one.
+        let requeued = Vec::from_iter(items.extract_if(.., |item| item[0].1.is_requeued));
+        let split_items = |items| split_into_bundles(items, max_transfers, times.latest_ms);
+        for items in [items, requeued].into_iter().flat_map(split_items) {
             let Ok(slot) = bundles.clone().reserve_owned().await else { return };
             let Ok(worker) = Arc::clone(&workers).acquire_owned().await else { return };
             let (endpoint, shared, id) = (Arc::clone(&endpoint), Arc::clone(&shared), next_id);

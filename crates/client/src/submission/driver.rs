@@ -24,7 +24,7 @@ use super::{
     comparison::Comparison,
     link::{Link, LinkEvent},
     pending_bundle::PendingBundle,
-    repeats::{RepeatLoad, RepeatQueue},
+    repeats::{RepeatLoad, RepeatQueue, Screening},
     stale_keys::StaleKeyHandler,
 };
 use crate::{
@@ -38,13 +38,17 @@ use crate::{
 const EVENT_QUEUE_LENGTH: usize = 1024;
 /// The latency that every transfer is promised.
 const MIN_SPLIT_AGE: Duration = Duration::from_secs(2);
+/// The bounds of the wait for a gateway that checks a new bundle's ids, which is half of the median latency.
+const MIN_SCREENING_TIMEOUT: Duration = Duration::from_millis(150);
+const MAX_SCREENING_TIMEOUT: Duration = Duration::from_millis(400);
 
 struct Driver {
     endpoint: Arc<Endpoint>,
     shared: Arc<SharedState>,
-    /// Each of `bundles` is either in `router` or in `repeats`.
+    /// Each of `bundles` is in `router` or in `repeats`, unless it is being screened.
     router: Router,
     repeats: RepeatQueue,
+    screening: Screening,
     started_at: Instant,
     bundles: BTreeMap<BundleId, PendingBundle>,
     links: BTreeMap<ValidatorIndex, Link>,
@@ -80,6 +84,7 @@ pub(super) async fn run_driver(
     let ping = ClientRequest::Probe { padding: Bytes::new() };
     let mut driver = Driver {
         credentials: endpoint.get_credentials(),
+        screening: Screening::default(),
         repeats: RepeatQueue::new(shared.max_bytes, endpoint.options.receipt_timeout),
         endpoint,
         shared,
@@ -106,7 +111,7 @@ pub(super) async fn run_driver(
             Some(event) = events.recv() => driver.handle_event(event),
             bundle = bundles.recv(), if is_open => {
                 is_open = bundle.is_some();
-                bundle.into_iter().for_each(|bundle| driver.add_bundle(bundle));
+                bundle.into_iter().for_each(|bundle| driver.add_new_bundle(bundle));
                 bundles.is_empty()
             }
             Some(Ok(reserved_bytes)) = driver.read_tasks.join_next() => {
@@ -126,6 +131,7 @@ pub(super) async fn run_driver(
             }
             driver.follow_rotation();
             driver.expire_bundles();
+            driver.end_overdue_screenings();
             driver.repeat_standby_claims();
             driver.apply_actions();
             driver.request_receipts();
@@ -143,6 +149,37 @@ impl Driver {
     fn log_event(&self, bundle: BundleId, gateway: ValidatorIndex, event: impl Debug) {
         let member = self.endpoint.member;
         tracing::debug!(target: "pelham_client::bundle", %member, bundle, gateway = gateway.0, ?event);
+    }
+
+    /// Routes `bundle`, or first asks one of the best gateways which of its ids are used.
+    fn add_new_bundle(&mut self, mut bundle: PendingBundle) {
+        if bundle.is_requeued() || bundle.has_priority() {
+            return self.add_bundle(bundle);
+        }
+        bundle.known_height = Some(self.shared.result_height.load(Ordering::Acquire));
+        let gateways = self.router.get_responsive_gateways();
+        let best_count = self.router.get_statistics().target_gateway_count.min(gateways.len());
+        let Some(gateway) = self.screening.select_gateway(bundle.weight, &gateways[..best_count])
+        else {
+            return self.add_bundle(bundle);
+        };
+        self.log_event(bundle.id, gateway, format_args!("Receipts"));
+        bundle.record_signature();
+        bundle.holders.insert(gateway);
+        let timeout = Duration::from_millis(self.router.get_median_latency_ms() / 2);
+        bundle.screening_deadline =
+            Some(Instant::now() + timeout.clamp(MIN_SCREENING_TIMEOUT, MAX_SCREENING_TIMEOUT));
+        self.links[&gateway].send_await(bundle.build_receipts_message(true));
+        self.bundles.insert(bundle.id, bundle);
+    }
+
+    fn end_overdue_screenings(&mut self) {
+        let now = Instant::now();
+        let is_overdue =
+            |_: &_, x: &mut PendingBundle| x.screening_deadline.take_if(|x| *x <= now).is_some();
+        for (_, bundle) in Vec::from_iter(self.bundles.extract_if(.., is_overdue)) {
+            self.add_bundle(bundle);
+        }
     }
 
     fn add_bundle(&mut self, mut bundle: PendingBundle) {
@@ -211,6 +248,12 @@ impl Driver {
             (ServerMessage::BundleRequest, _) if is_repeat => self.repeats.record_dispute(id),
             // The request times out. The refusal says nothing about the gateway's room for bundles.
             (ServerMessage::Refused(_), _) if is_repeat => return false,
+            (ServerMessage::PartlyExecuted | ServerMessage::Refused(_), Some(bundle))
+                if bundle.screening_deadline.is_some() && !bundle.has_entry =>
+            {
+                bundle.screening_deadline = Some(Instant::now());
+                return true;
+            }
             (ServerMessage::PartlyExecuted, Some(bundle)) => {
                 if is_repeat && !bundle.has_entry {
                     bundle.claimant.into_iter().for_each(|x| self.router.record_failure(x));
@@ -250,6 +293,7 @@ impl Driver {
         if !bundle.holders.contains(gateway) && !bundle.has_entry {
             return;
         }
+        bundle.screening_deadline = None;
         let used_ids = BTreeSet::from_iter(used_ids);
         let transfers = bundle.take_transfers_without(|id| used_ids.contains(id));
         self.read_tasks.spawn(self.stale_key_handler.clone().handle_transfers(transfers));
@@ -281,7 +325,7 @@ impl Driver {
         for (id, gateway) in self.repeats.poll_requests(self.get_time_ms(), gateways) {
             self.log_event(id, gateway, format_args!("Receipts"));
             let bundle = self.bundles.get_mut(&id).expect("the bundle is unfinished");
-            self.links[&gateway].send_await(bundle.build_receipts_message());
+            self.links[&gateway].send_await(bundle.build_receipts_message(false));
         }
     }
 
@@ -375,6 +419,9 @@ impl Driver {
         let (member, mut comparisons) = (self.endpoint.member, Vec::new());
         self.shared.result_height.fetch_max(proof.header.height, Ordering::Release);
         self.router.handle_outcomes(id, proof.header.height);
+        if bundle.known_height.take_if(|height| proof.header.height <= *height).is_some() {
+            self.screening.record_bundle_with_retry();
+        }
         let unanswered_count = bundle.unanswered_count;
         for range in ranges {
             for entry in range.select_entries(|entry| entry.debtor == member) {

@@ -88,6 +88,8 @@ struct Caller {
     id_guard: Option<IdGuard>,
     /// Whether it has called a function that waits for room, and so slows down with the client.
     has_backpressure: bool,
+    /// Whether its transfer was taken out of an earlier bundle.
+    is_requeued: bool,
 }
 
 /// The entry point of the submission tasks, which end after it is dropped.
@@ -137,7 +139,16 @@ impl Caller {
     fn new(responder: Responder, deadline: Instant) -> Self {
         let admitted_at = Instant::now();
         let (responder, fallback, slot) = (Some(responder), None, None);
-        Self { responder, admitted_at, deadline, fallback, slot, id_guard: None, has_backpressure: false }
+        Self {
+            responder,
+            admitted_at,
+            deadline,
+            fallback,
+            slot,
+            id_guard: None,
+            has_backpressure: false,
+            is_requeued: false,
+        }
     }
 
     fn leave_window(&mut self) {
@@ -167,6 +178,7 @@ impl Caller {
             slot,
             id_guard: self.id_guard.take(),
             has_backpressure: self.has_backpressure,
+            is_requeued: true,
         }
     }
 

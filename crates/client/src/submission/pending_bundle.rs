@@ -5,7 +5,7 @@ use std::{iter, sync::Arc, thread, time::Duration};
 use bytes::Bytes;
 use pelham_crypto::{envelope::PayloadDigests, hash_bytes};
 use pelham_types::{
-    Bundle, Digest, Instruction, MemberSet, Recipients, TransferId, ValidatorIndex,
+    Bundle, Digest, Height, Instruction, MemberSet, Recipients, TransferId, ValidatorIndex,
     client_protocol::ClientRequest, wire,
 };
 use tokio::time::Instant;
@@ -43,6 +43,10 @@ pub(super) struct PendingBundle {
     pub claimant: Option<ValidatorIndex>,
     /// Whether one of the ids has a verified entry.
     pub has_entry: bool,
+    /// The client had results from this height before the bundle, so an entry up to it shows a retry.
+    pub known_height: Option<Height>,
+    /// While a gateway checks the ids: the time at which the bundle is submitted anyway.
+    pub screening_deadline: Option<Instant>,
     /// Whether a gateway has reported that some ids got no entry.
     pub is_partly_executed: bool,
     pub credentials: Arc<Credentials>,
@@ -203,6 +207,8 @@ impl PendingBundle {
             holders: MemberSet::default(),
             claimant: None,
             has_entry: false,
+            known_height: None,
+            screening_deadline: None,
             is_partly_executed: false,
             credentials,
             created_at: Instant::now(),
@@ -287,10 +293,10 @@ impl PendingBundle {
     }
 
     /// Returns a request for the receipts of the unanswered groups, which replaces any unsent one.
-    pub fn build_receipts_message(&mut self) -> &Arc<Bytes> {
+    pub fn build_receipts_message(&mut self, may_have_new_ids: bool) -> &Arc<Bytes> {
         let waiting = self.transfers.iter().filter(|sent| sent.caller.is_waiting());
         let ids = waiting.flat_map(|sent| sent.transfer.iter_ids()).collect();
-        let request = (self.id, ClientRequest::Receipts { ids });
+        let request = (self.id, ClientRequest::Receipts { ids, may_have_new_ids });
         self.receipts_message = Arc::new(wire::encode_message(&request).into());
         &self.receipts_message
     }
@@ -304,6 +310,10 @@ impl PendingBundle {
                 caller.send_result(TransferResult::Unknown);
             }
         }
+    }
+
+    pub fn is_requeued(&self) -> bool {
+        self.transfers.iter().all(|sent| sent.caller.is_requeued)
     }
 
     pub fn has_priority(&self) -> bool {

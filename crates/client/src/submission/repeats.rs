@@ -17,6 +17,43 @@ const MAX_TIMEOUT_MS: u64 = 10_000;
 /// A bundle's timeout doubles after each this many requests, of which a third may reach faulty gateways.
 const REQUESTS_PER_DOUBLING: u32 = 3;
 
+/// The ids of new bundles are checked before their upload while over one in this many has a retry.
+const BUNDLES_PER_RETRY: u32 = 4;
+/// The score above which they are checked, and its limit, which is the number of bundles that it remembers.
+const MIN_SCREENING_SCORE: u32 = 8;
+const MAX_SCREENING_SCORE: u32 = 32;
+/// The upload of a lighter bundle costs little more than the check.
+const MIN_SCREENED_WEIGHT: u32 = 32;
+
+/// Decides whether a gateway should check a new bundle's ids before its upload. A gateway queues no bundle
+/// with a retry, so each such upload is wasted, and frequent ones would saturate the member's link.
+#[derive(Default)]
+pub(super) struct Screening {
+    score: u32,
+    request_count: usize,
+}
+
+impl Screening {
+    pub fn record_bundle_with_retry(&mut self) {
+        self.score = MAX_SCREENING_SCORE.min(self.score + BUNDLES_PER_RETRY);
+    }
+
+    /// Records a new bundle of `weight`. Returns the one of `gateways` that should check it, if any.
+    pub fn select_gateway(
+        &mut self,
+        weight: u32,
+        gateways: &[ValidatorIndex],
+    ) -> Option<ValidatorIndex> {
+        self.score = self.score.saturating_sub(1);
+        self.request_count += 1;
+        let is_needed = self.score > MIN_SCREENING_SCORE && weight >= MIN_SCREENED_WEIGHT;
+        self.request_count
+            .checked_rem(gateways.len())
+            .filter(|_| is_needed)
+            .map(|index| gateways[index])
+    }
+}
+
 /// What a bundle holds while it waits.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RepeatLoad {
@@ -192,6 +229,21 @@ mod tests {
             let summary = format!("{request_count} requests, {end_ms} ms against {least_ms}");
             assert!(request_count <= 500 && end_ms <= least_ms * 3 / 2, "{summary}");
         }
+    }
+
+    #[test]
+    fn bundles_are_screened_only_while_many_have_retries() {
+        let mut screening = Screening::default();
+        let screened_counts = [5, 2, 1000].map(|retry_interval| {
+            let is_screened = |index: &u32| {
+                if index % retry_interval == 0 {
+                    screening.record_bundle_with_retry();
+                }
+                screening.select_gateway(528, &[ValidatorIndex(0)]).is_some()
+            };
+            (1..=100).filter(is_screened).count()
+        });
+        assert!(matches!(screened_counts, [0, 90..=100, 0..25]), "{screened_counts:?}");
     }
 
     #[test]

@@ -63,7 +63,7 @@ async fn exhaust_retry_budget(fixture: &Fixture) -> JoinSet<()> {
     let (mut raw, mut tasks) = (fixture.connect_raw(DEBTOR).await, JoinSet::new());
     let (sender, exhaustion) = oneshot::channel();
     tasks.spawn(async move {
-        let request = ClientRequest::Receipts { ids };
+        let request = ClientRequest::Receipts { ids, may_have_new_ids: false };
         for _ in 0..100 {
             raw.send_request(request.clone()).await;
         }
@@ -146,6 +146,27 @@ async fn retry_of_a_pending_payment_enters_no_batch() {
     for payment in pending {
         assert_settled(payment).await;
     }
+}
+
+#[tokio::test]
+async fn frequent_retries_are_found_before_their_bundles_are_uploaded() {
+    const MAX_BUNDLE_COUNT: usize = 200;
+    let fixture = start_fixture().await;
+    fixture.start_certifying();
+    let (client, retry) =
+        (fixture.create_client(DEBTOR), build_payment().with_payload([0; 60_000].to_vec()));
+    assert_settled(client.try_submit(retry.clone()).unwrap()).await;
+    let count_uploads = || fixture.gateway.get_metrics().repeated_bundle_count;
+    for _ in 0..MAX_BUNDLE_COUNT {
+        let upload_count = count_uploads();
+        for payment in submit_together(&client, &[retry.clone(), build_payment()]) {
+            assert_settled(payment).await;
+        }
+        if count_uploads() == upload_count {
+            return;
+        }
+    }
+    panic!("each of {MAX_BUNDLE_COUNT} retries was uploaded");
 }
 
 #[tokio::test]
