@@ -32,6 +32,7 @@ pub(super) struct IdGuard {
 
 impl PendingIds {
     /// Sends `item` to `queue`: at once, unless it is the retry of a pending one.
+    #[expect(clippy::result_large_err, reason = "it is the error of the queue")]
     pub fn queue_item(
         self: &Arc<Self>,
         mut item: Item,

@@ -236,7 +236,7 @@ mod tests {
         let mut screening = Screening::default();
         let screened_counts = [5, 2, 1000].map(|retry_interval| {
             let is_screened = |index: &u32| {
-                if index % retry_interval == 0 {
+                if index.is_multiple_of(retry_interval) {
                     screening.record_bundle_with_retry();
                 }
                 screening.select_gateway(528, &[ValidatorIndex(0)]).is_some()
