@@ -34,9 +34,10 @@ impl PauseDetector {
         }
     }
 
-    /// Returns whether a short run preceded the latest pause, and the current run is still short.
-    pub fn is_paused_repeatedly(&self, now_us: u64) -> bool {
-        self.is_repeated && now_us < self.short_run_end_us
+    /// Returns whether a short run preceded the latest pause, and the current run was still short
+    /// at its latest drain. The time since then may be a further pause, which only a drain detects.
+    pub fn is_paused_repeatedly(&self) -> bool {
+        self.is_repeated && self.drained_at_us < self.short_run_end_us
     }
 
     pub fn is_drain_overdue(&self, now_us: u64) -> bool {

@@ -1,40 +1,18 @@
-//! Discards the datagrams that arrived early in a pause, when the endpoint asks for that.
+//! Finds the time before which datagrams are discarded after a pause, when the endpoint asks for that.
 
-use std::{
-    net::UdpSocket,
-    os::fd::AsRawFd,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
-
-use super::{Mesh, poller::SocketId, udp::ControlBuffer};
+use super::{Mesh, poller::SocketId, udp::peek_arrival_time};
 
 impl<T: Copy + PartialEq> Mesh<T> {
-    /// Call it at the start of each drain. `ids` omits sockets that were throttled, because their
-    /// datagrams are old by their senders' choice.
-    pub(super) fn trim_backlog(&mut self, now_us: u64, ids: &[SocketId]) {
+    /// Call it at the start of each drain of the sockets `ids`. Returns the earliest arrival time of
+    /// the datagrams that count, unless all do.
+    pub(super) fn start_drain(&mut self, now_us: u64, ids: &[SocketId]) -> Option<SystemTime> {
         let ids = if self.endpoint.is_drain_overdue(now_us) { ids } else { &[] };
-        let ages_us = ids.iter().filter_map(|id| peek_age_us(self.find_socket(*id)?));
-        let backlog_age_us = ages_us.max().unwrap_or(0);
-        let Some(max_age_us) = self.endpoint.start_drain(now_us, backlog_age_us) else { return };
-        for socket in ids.iter().filter_map(|id| self.find_socket(*id)) {
-            while peek_age_us(socket).is_some_and(|age_us| age_us > max_age_us) {
-                _ = socket.recv(&mut [0]);
-            }
-        }
+        let oldest_time =
+            ids.iter().filter_map(|id| peek_arrival_time(self.find_socket(*id)?)).min();
+        let backlog_age = oldest_time.and_then(|time| time.elapsed().ok()).unwrap_or_default();
+        let max_age_us = self.endpoint.start_drain(now_us, backlog_age.as_micros() as u64)?;
+        SystemTime::now().checked_sub(Duration::from_micros(max_age_us))
     }
-}
-
-/// Returns how long the next datagram of `socket` has waited.
-fn peek_age_us(socket: &UdpSocket) -> Option<u64> {
-    let mut control = ControlBuffer([0; _]);
-    let message =
-        recvmsg::<()>(socket.as_raw_fd(), &mut [], Some(&mut control.0), MsgFlags::MSG_PEEK)
-            .ok()?;
-    message.cmsgs().ok()?.find_map(|control| {
-        let ControlMessageOwned::ScmTimestamp(time) = control else { return None };
-        let arrival = Duration::new(time.tv_sec() as u64, 1000 * time.tv_usec() as u32);
-        Some((SystemTime::UNIX_EPOCH + arrival).elapsed().ok()?.as_micros() as u64)
-    })
 }

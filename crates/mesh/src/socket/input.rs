@@ -12,7 +12,7 @@
 //! A flood that fills the shared buffer before the first drain that sees it costs other peers one
 //! repeat.
 
-use std::{io, mem, net::UdpSocket};
+use std::{io, mem, net::UdpSocket, time::SystemTime};
 
 use super::{
     Mesh,
@@ -84,18 +84,22 @@ impl<T: Copy + PartialEq> Mesh<T> {
         let mut ids =
             Vec::from_iter(self.get_unthrottled_shared_socket().map(|_| SocketId::Shared));
         self.poller.append_readable_sockets(&mut ids)?;
-        self.trim_backlog(started_at_us, &ids);
+        let min_arrival_time = self.start_drain(started_at_us, &ids);
+        let mut reads = Vec::from_iter(ids.into_iter().map(|id| (id, min_arrival_time)));
         while let Some(index) =
             self.throttled.iter().position(|&(_, time_us)| time_us <= started_at_us)
         {
             let (id, _) = self.throttled.swap_remove(index);
             if let Some(socket) = self.find_socket(id) {
                 self.poller.registry.register_socket(socket, id)?;
-                ids.push(id);
+                // Its datagrams are old by their sender's choice.
+                reads.push((id, None));
             }
         }
         let mut buffer = mem::take(&mut self.receive_buffer);
-        let result = ids.into_iter().try_for_each(|id| self.drain_socket(id, &mut buffer, deliver));
+        let result = reads.into_iter().try_for_each(|(id, min_arrival_time)| {
+            self.drain_socket(id, min_arrival_time, &mut buffer, deliver)
+        });
         (self.receive_buffer, self.drained_at_us) = (buffer, started_at_us);
         result
     }
@@ -103,6 +107,7 @@ impl<T: Copy + PartialEq> Mesh<T> {
     fn drain_socket(
         &mut self,
         id: SocketId,
+        min_arrival_time: Option<SystemTime>,
         buffer: &mut [u8],
         deliver: &mut impl FnMut(usize, &[u8]),
     ) -> io::Result<()> {
@@ -111,9 +116,9 @@ impl<T: Copy + PartialEq> Mesh<T> {
             if self.endpoint.is_drain_overdue(now_us) {
                 break;
             }
-            let batch = self
-                .find_socket(id)
-                .and_then(|socket| self.sockets.port.receive_batch(socket, buffer));
+            let batch = self.find_socket(id).and_then(|socket| {
+                self.sockets.port.receive_batch(socket, min_arrival_time, buffer)
+            });
             let Some((size_bytes, path)) = batch else { break };
             now_us = self.read_clock_us();
             let mut cost = ReadCost { size_bytes, item_count: 0, fragment_count: 0 };

@@ -9,11 +9,12 @@ use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use nix::errno::Errno;
 use nix::sys::socket::{
-    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, getsockopt, recvmsg, sendmsg,
-    setsockopt, sockopt,
+    ControlMessage, ControlMessageOwned, MsgFlags, RecvMsg, SockaddrStorage, getsockopt, recvmsg,
+    sendmsg, setsockopt, sockopt,
 };
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -42,9 +43,9 @@ pub(super) struct InboundPath {
     pub local_ip: Option<IpAddr>,
 }
 
-/// Space for the control messages of one read: the destination and the segment size.
+/// Space for the control messages of one read: the destination, the arrival time and the segment size.
 #[repr(align(8))]
-pub(super) struct ControlBuffer(pub [u8; 128]);
+struct ControlBuffer([u8; 128]);
 
 /// The shared socket.
 pub(super) struct UdpPort {
@@ -95,14 +96,16 @@ impl UdpPort {
     }
 
     /// Reads one datagram from `socket`, or several that the kernel has coalesced. Returns their
-    /// length and path, or `None` if there is no input.
+    /// length and path, or `None` if there is no input. It skips those before `min_arrival_time`.
     pub(super) fn receive_batch(
         &self,
         socket: &UdpSocket,
+        min_arrival_time: Option<SystemTime>,
         buffer: &mut [u8],
     ) -> Option<(usize, InboundPath)> {
-        let mut read_socket = || match self.local_address.ip().is_unspecified() {
-            true => receive_with_destination(socket, buffer),
+        let needs_control = self.local_address.ip().is_unspecified() || min_arrival_time.is_some();
+        let mut read_socket = || match needs_control {
+            true => receive_with_control(socket, min_arrival_time, buffer),
             false => socket
                 .recv_from(buffer)
                 .map(|(length, source)| (length, InboundPath { source, local_ip: None })),
@@ -152,17 +155,28 @@ fn bind_socket(address: SocketAddr, reports_destination: bool) -> io::Result<Udp
     Ok(socket.into())
 }
 
-fn receive_with_destination(
+/// A backlog has thousands of datagrams, so each one that is skipped takes only one system call.
+fn receive_with_control(
     socket: &UdpSocket,
+    min_arrival_time: Option<SystemTime>,
     buffer: &mut [u8],
 ) -> io::Result<(usize, InboundPath)> {
     let (mut slices, mut control) = ([IoSliceMut::new(buffer)], ControlBuffer([0; _]));
-    let message = recvmsg::<SockaddrStorage>(
-        socket.as_raw_fd(),
-        &mut slices,
-        Some(&mut control.0),
-        MsgFlags::empty(),
-    )?;
+    loop {
+        let message = recvmsg::<SockaddrStorage>(
+            socket.as_raw_fd(),
+            &mut slices,
+            Some(&mut control.0),
+            MsgFlags::empty(),
+        )?;
+        let is_before = |min_time| find_arrival_time(&message).is_some_and(|time| time < min_time);
+        if !min_arrival_time.is_some_and(is_before) {
+            return Ok((message.bytes, decode_path(&message)?));
+        }
+    }
+}
+
+fn decode_path(message: &RecvMsg<SockaddrStorage>) -> io::Result<InboundPath> {
     let local_ip = message.cmsgs()?.find_map(|control_message| match control_message {
         ControlMessageOwned::Ipv4PacketInfo(info) => {
             Some(info.ipi_addr.s_addr.to_ne_bytes().into())
@@ -174,7 +188,21 @@ fn receive_with_destination(
         let ipv4 = address.as_sockaddr_in().map(|address| SocketAddr::from(*address));
         ipv4.or_else(|| address.as_sockaddr_in6().map(|address| SocketAddr::from(*address)))
     });
-    Ok((message.bytes, InboundPath { source: source.ok_or(ErrorKind::InvalidData)?, local_ip }))
+    Ok(InboundPath { source: source.ok_or(ErrorKind::InvalidData)?, local_ip })
+}
+
+/// Returns when the next datagram of `socket` arrived.
+pub(super) fn peek_arrival_time(socket: &UdpSocket) -> Option<SystemTime> {
+    let (descriptor, mut control) = (socket.as_raw_fd(), ControlBuffer([0; _]));
+    find_arrival_time(&recvmsg(descriptor, &mut [], Some(&mut control.0), MsgFlags::MSG_PEEK).ok()?)
+}
+
+fn find_arrival_time(message: &RecvMsg<SockaddrStorage>) -> Option<SystemTime> {
+    message.cmsgs().ok()?.find_map(|control_message| {
+        let ControlMessageOwned::ScmTimestamp(time) = control_message else { return None };
+        let since_epoch = Duration::new(time.tv_sec() as u64, 1000 * time.tv_usec() as u32);
+        Some(SystemTime::UNIX_EPOCH + since_epoch)
+    })
 }
 
 /// The way to and from one peer.
