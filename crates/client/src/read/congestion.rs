@@ -12,8 +12,8 @@
 /// A pause ends after this long without a backlog, in which a full window drains from a busy link.
 const DRAIN_TIME_US: u64 = 4_000_000;
 /// It also ends if the lag exceeds that at its start by this much, because replicas may be slower
-/// than the load. This exceeds the outages that a pause should outlast.
-const MAX_LAG_GROWTH_US: i64 = 3_000_000;
+/// than the load. This outlasts an outage of 2 s, and the requests that were sent before the pause.
+const MAX_LAG_GROWTH_US: i64 = 5_000_000;
 /// That limit falls by the length of the pause divided by this.
 const LAG_DECAY_DIVISOR: u64 = 16;
 /// Pushes then continue for this long, in which the stream passes the payloads of the pause.
@@ -210,7 +210,7 @@ mod tests {
 
     #[test]
     fn pushes_resume_for_a_while_if_replicas_are_slower_than_the_load() {
-        for (growth_ms, paused_count) in [(250, 11), (0, 97)] {
+        for (growth_ms, paused_count) in [(250, 18), (0, 161)] {
             let lags_ms = (0..paused_count as u64 + 18).map(|index| 500 + growth_ms * index);
             let states = Scenario::new().run_periods(100, 0.5, [0].into_iter().chain(lags_ms));
             assert_eq!(count_runs(&states[1..]), [(false, paused_count), (true, 16), (false, 2)]);
