@@ -28,6 +28,14 @@ Single runs on a shared machine, with sites 30 ms apart and a token bucket with 
 With all three, the median is under 2 s after 9 s, and the maximum after 16 s. The spare 18% needs 8 s for the backlog.
 The tester's script then has a median of 379 ms and a p99 of 2,867, against 1,122 and 3,523, and its link returns to 55 Mbit/s.
 
+| other cases at 85%, on an overloaded machine | the median is under 2 s after | the limit |
+| --- | --- | --- |
+| the validator shares the link of 57 Mbit/s, two runs | 12 s; 12 s | 20 s |
+| the same, if a pause ends once the lag has grown by 3 s, not 5 | 12 s, but the pause had failed, and 45% of the pushes were copies to the end | 20 s |
+
+The shared link stayed saturated to the end of both runs, with a median of 1.1 s and a quarter of the pushes missing. What the validator sent or repaired meanwhile was not counted.
+Through pacs.008, with 1,000 payments a second on 23 Mbit/s, the whole run had a median of 1.3 s and a p99 of 3.4 s, and the link had room again after 24 s. Two phases were not run on a limited link.
+
 ## Options not taken
 
 - **Suspend announcements when pushes are copies**, as the tester's patch did. A gateway that pushes late could turn them off. At 120 validators under attack they save the largest creditor 530 ms.
@@ -37,7 +45,8 @@ The tester's script then has a median of 379 ms and a p99 of 2,867, against 1,12
 ## Cost, and what is left
 
 - A client learns that its link is tight only from one backlog, which delays payloads by 2 to 3 s. It can repeat that every 5 minutes, if a push is missed.
-- On such a link a withheld payload takes half a second longer, plus its read.
-- The window starts at 1 MiB, which is 1.4 s of a link of 6 Mbit/s. A bank that used 70% of that link needed 13 s to return under 2 s, where the spare capacity needs 4. Until the window has shrunk, its hedges download a payload 2.6 times.
+- Copies that fill a link without causing a backlog continue, with a delivery under about 1 s. We found no evidence of a full link, other than a backlog, that Byzantine members cannot forge.
+- On a tight link a withheld payload takes half a second longer, plus its read.
+- The window starts at 1 MiB, which is 1.4 s of a link of 6 Mbit/s. A bank that used 70% of that link needed 13 s to return under 2 s, where the spare capacity needs 4. Until the window has shrunk, its hedges download a payload 2.6 times: see `known_issue_hedges_fill_a_slow_link_until_the_window_has_shrunk`.
 
 **Tests.** `stream_gets_no_pushes_while_it_is_behind` and `many_small_reads_cross_a_slow_link_with_few_copies` (4.2 copies without the limit) failed without their parts of the fix. `congestion.rs` tests the states.

@@ -207,9 +207,9 @@ async fn small_read_overtakes_a_backlog_of_the_same_client() {
     assert!(link.get_byte_count() < backlog.len() * PAYLOAD_BYTES * 3 / 4);
 }
 
-/// Each read is small enough to bypass the window, and all of them take 4 s.
-#[tokio::test(start_paused = true)]
-async fn many_small_reads_cross_a_slow_link_with_few_copies() {
+/// Returns the number of times that each payload was downloaded. Each read is small enough to bypass
+/// the window, and all of them take 4 s.
+async fn read_small_parts_over_slow_link() -> f64 {
     let (fixture, link) = (start_fixture().await, Link::new(250_000.0));
     let entries = certify_backlog(&fixture, 2).await;
     let (client, mut reads) = (create_remote_client(&fixture, [&link; 6]).await, JoinSet::new());
@@ -219,8 +219,20 @@ async fn many_small_reads_cross_a_slow_link_with_few_copies() {
         sleep(Duration::from_millis(50)).await;
     }
     reads.join_all().await;
-    let factor = link.get_byte_count() as f64 / (entries.len() * PAYLOAD_BYTES) as f64;
+    link.get_byte_count() as f64 / (entries.len() * PAYLOAD_BYTES) as f64
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_small_reads_cross_a_slow_link_with_few_copies() {
+    let factor = read_small_parts_over_slow_link().await;
     assert!(factor < 3.0, "each payload was downloaded {factor} times");
+}
+
+/// See `journal/bug-downlink-stays-saturated.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "copies exceed a quarter of the load")]
+async fn known_issue_hedges_fill_a_slow_link_until_the_window_has_shrunk() {
+    assert!(read_small_parts_over_slow_link().await < 1.25, "copies exceed a quarter of the load");
 }
 
 #[tokio::test(start_paused = true)]
