@@ -1,5 +1,7 @@
 //! One `CdtTrfTxInf` or `TxInf`, and its translation into a payment.
 
+use std::collections::BTreeSet;
+
 use std::{ops::Range, sync::Arc};
 
 use pelham_crypto::{Digest, hash_value};
@@ -219,16 +221,21 @@ impl Transaction {
         periods.next().map_or(0, |_| routing.get_start_ms())
     }
 
-    /// Returns whether the transaction describes a payment once one or two removed entries of its banks are restored.
-    pub fn is_routed_by_removed_entries(&self, routing: Routing, signer: AccountId) -> bool {
+    /// Returns each creditor that the transaction has once one or two removed entries of its banks are restored.
+    pub fn list_creditors_by_removed_entries(
+        &self,
+        routing: Routing,
+        signer: AccountId,
+    ) -> BTreeSet<AccountId> {
         let history = self.agents.iter().flat_map(|x| x.iter_history(routing.configuration));
         let mut tombstones = Vec::from_iter(history.filter(|entry| entry.is_tombstone()));
         tombstones.sort_by_key(|entry| (&entry.identifier, entry.member));
         tombstones.dedup();
-        let mut pairs = tombstones.iter().flat_map(|x| tombstones.iter().map(move |y| [*x, *y]));
-        pairs.any(|pair| {
-            self.resolve_payment(Routing { restored_entries: &pair, ..routing }, signer).is_ok()
-        })
+        let pairs = tombstones.iter().flat_map(|x| tombstones.iter().map(move |y| [*x, *y]));
+        let payments = pairs.filter_map(|pair| {
+            self.resolve_payment(Routing { restored_entries: &pair, ..routing }, signer).ok()
+        });
+        payments.map(|payment| payment.creditor).collect()
     }
 
     /// Returns one payment for each member that a return's agents have named up to the date of `routing`.

@@ -74,8 +74,9 @@ pub(super) fn classify_refusal(
         Reason::AmountTooLarge if has_payment => DirectoryRole::Decisive,
         Reason::Forbidden | Reason::UnknownCreditor | Reason::IncorrectAgent if !has_payment => {
             if iter_past_routings(configuration, now_ms).any(is_accepted)
-                || transaction
-                    .is_routed_by_removed_entries(Routing::new(configuration, now_ms), signer)
+                || !transaction
+                    .list_creditors_by_removed_entries(Routing::new(configuration, now_ms), signer)
+                    .is_empty()
             {
                 DirectoryRole::Decisive
             } else if transaction.names_other_debtor(configuration, signer) {

@@ -66,10 +66,13 @@ pub(super) fn prepare_transactions(
         let former_creditors = (transaction.list_former_payments(routing, signer).into_iter())
             .map(|former| former.creditor)
             .filter(|creditor| payment.as_ref().is_ok_and(|x| x.creditor != *creditor));
+        let removed_creditors = (transaction.is_return())
+            .then(|| transaction.list_creditors_by_removed_entries(routing, signer));
         PreparedTransaction {
             directory_role,
             routing_start_ms: transaction.get_routing_start_ms(routing),
             former_creditors: former_creditors.collect(),
+            removed_creditors: removed_creditors.into_iter().flatten().collect(),
             transaction,
             payment: payment.ok(),
             payload: payload.unwrap_or_default(),

@@ -12,7 +12,7 @@ use pelham_iso20022::{
     format_return_reference,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{CloseReason, Entry, Kind, Outcome, TransferId, derive_transfer_id};
+use pelham_types::{AccountId, CloseReason, Entry, Kind, Outcome, TransferId, derive_transfer_id};
 
 use super::{
     selection::{RETRY_DELAY, Search},
@@ -125,6 +125,11 @@ impl PreparedTransaction {
                         let transfer = Transfer { creditor: original.debtor, ..transfer };
                         self.take_slot(ledger, transfer, original).await?
                     }
+                    Err(rejection)
+                        if Box::pin(self.has_original_by_removed_entry(ledger)).await? =>
+                    {
+                        return Box::pin(self.close_refused_id(ledger, id, rejection)).await;
+                    }
                     Err(rejection) => return self.refuse(ledger, Some(id), rejection).await,
                 }
             }
@@ -153,6 +158,22 @@ impl PreparedTransaction {
             };
         }
         Ok(selection)
+    }
+
+    /// Returns whether a copy that a removed directory entry has routed would select an original, and so can still settle.
+    async fn has_original_by_removed_entry(
+        &self,
+        ledger: &impl Ledger,
+    ) -> Result<bool, Unavailable> {
+        let payment = self.payment.expect("a valid return has a payment");
+        let is_searched =
+            |x: &AccountId| *x == payment.creditor || self.former_creditors.contains(x);
+        for &creditor in self.removed_creditors.iter().filter(|x| !is_searched(x)) {
+            if self.select_original_of(ledger, Payment { creditor, ..payment }).await?.is_ok() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn select_original_of(

@@ -42,6 +42,8 @@ pub(super) struct PreparedTransaction {
     pub routing_start_ms: u64,
     /// For a return, the other members that have settled for its receiving bank.
     pub former_creditors: Vec<AccountId>,
+    /// For a return, the members to which a removed directory entry may have routed an earlier copy.
+    pub removed_creditors: Vec<AccountId>,
     /// Whether its id is to be closed instead of paid.
     pub is_resolution: bool,
 }

@@ -10,7 +10,7 @@ use pelham_types::{
 
 use crate::memory::START_TIME_MS;
 use crate::{
-    examples::{CAMT056, PACS008, PACS028, UETR, add_element, name_original},
+    examples::{CAMT056, PACS004, PACS008, PACS028, UETR, add_element, name_original},
     fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, summarize_report},
     memory::Options,
     open_payments::{open_payment, submit_transfer},
@@ -97,6 +97,24 @@ fn a_copy_in_flight_never_settles_after_its_directory_entry_is_removed() {
         let entries = (build_entry(member), after);
         assert_eq!(overtake_message(text, entries, resend_message), (expected.into(), 0));
     }
+}
+
+#[test]
+fn a_return_in_flight_never_settles_after_its_receiver_has_moved_without_dates() {
+    let fixture = Fixture::new(Uetr);
+    let text = PACS004.replace("BKAAZZ00", "SAVEZZ00");
+    replace_entry(&fixture, Some(build_entry(DEBTOR)));
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let routing = Routing::new(&configuration, START_TIME_MS);
+    let original = PreparedMessage::new(routing, CREDITOR, &text.clone().into());
+    replace_entry(&fixture, Some(build_entry(AccountId(2))));
+    fixture.assert_statuses(CREDITOR, [(text.clone(), "RJCT AG09")]);
+    assert_eq!(fixture.list_outcomes(CREDITOR), [], "no member has the original yet");
+    fixture.settle_message(DEBTOR, PACS008);
+    fixture.assert_statuses(CREDITOR, [(text, "RJCT AG09")]);
+    fixture.run_session(CREDITOR, async |session| original.settle_transactions(session).await);
+    assert_eq!(fixture.get_net_paid_amount(), 12_550, "the rejected return has settled");
+    fixture.assert_statuses(CREDITOR, [(PACS004.replace("<RtrId>", "<RtrId>2-"), "ACSC")]);
 }
 
 #[test]

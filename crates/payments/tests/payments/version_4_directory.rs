@@ -8,7 +8,7 @@ use pelham_types::{
 };
 
 use crate::{
-    examples::{PACS008, UETR},
+    examples::{PACS004, PACS008, UETR},
     fixture::{CREDITOR, DEBTOR, Fixture},
     memory::{Options, START_TIME_MS},
     moved_creditors::{move_bank, submit_legs},
@@ -50,6 +50,21 @@ fn known_issue_a_copy_in_flight_settles_after_a_new_process_has_rejected_it() {
         fixture.assert_statuses(DEBTOR, [(text, "RJCT CNOR")]);
         fixture.run_session(DEBTOR, async |session| original.settle_transactions(session).await);
         fixture.get_net_paid_amount() == 0
+    });
+}
+
+#[test]
+fn known_issue_a_return_in_flight_settles_after_its_rejection_for_a_moved_receiver() {
+    assert_version_4_bug(DEBTOR, |fixture| {
+        fixture.settle_message(DEBTOR, PACS008);
+        let text = PACS004.replace("BKAAZZ00", "CREDZZ00");
+        let configuration = fixture.access_chain(|chain| chain.get_configuration());
+        let routing = Routing::new(&configuration, START_TIME_MS);
+        let original = PreparedMessage::new(routing, CREDITOR, &text.clone().into());
+        move_bank(fixture, Some(AccountId(2)));
+        fixture.assert_statuses(CREDITOR, [(text, "RJCT AG09")]);
+        fixture.run_session(CREDITOR, async |session| original.settle_transactions(session).await);
+        fixture.get_net_paid_amount() == 12_550
     });
 }
 
