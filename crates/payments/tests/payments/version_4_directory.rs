@@ -4,11 +4,11 @@ use pelham_client::{Mode, Transfer, TransferResult};
 use pelham_iso20022::Routing;
 use pelham_payments::message::PreparedMessage;
 use pelham_types::{
-    AccountId, IdElement::Uetr, MemberIdentity, OPERATOR, Operation, RULE_VERSION_5,
+    AccountId, IdElement::Uetr, MemberIdentity, OPERATOR, Operation, RULE_VERSION_5, TransferId,
 };
 
 use crate::{
-    examples::{PACS004, PACS008, UETR},
+    examples::{PACS004, PACS008, UETR, add_element, format_agent},
     fixture::{CREDITOR, DEBTOR, Fixture},
     memory::{Options, START_TIME_MS},
     moved_creditors::{move_bank, submit_legs},
@@ -87,9 +87,15 @@ fn known_issue_a_notice_is_delivered_again_once_its_removed_receiver_is_a_member
 fn known_issue_an_open_payment_loses_its_payload_after_its_sender_has_moved() {
     assert_version_4_bug(DEBTOR, |fixture| {
         let transfer = Transfer::new(CREDITOR, EUR, 12_550).with_id(UETR.parse().unwrap());
-        let transfer = transfer.with_payload(PACS008.replace("BKAAZZ00", "CREDZZ00"));
-        let first = open_payment(fixture, transfer, Mode::TwoPhase);
+        let message = PACS008.replace("BKAAZZ00", "CREDZZ00");
+        let instructed = add_element(&message, &format_agent("InstgAgt", "BKAAZZ00"));
+        let other_id = TransferId::from_u128(7);
+        let instructed = instructed.replace(UETR, &other_id.to_string());
+        let instructed = transfer.clone().with_id(other_id).with_payload(instructed);
+        let [first, instructed] = [transfer.with_payload(message), instructed]
+            .map(|x| open_payment(fixture, x, Mode::TwoPhase));
         move_bank(fixture, Some(AccountId(2)));
+        assert_eq!(read_entry(fixture, &instructed).payload.err(), None);
         read_entry(fixture, &first).payload.is_ok()
     });
 }
