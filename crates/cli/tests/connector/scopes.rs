@@ -137,12 +137,38 @@ fn a_submit_token_cancels_no_payment_by_its_location() {
 
     connector.authorization = format!("Bearer {}", read_file(&cluster, "submit").trim());
     assert!(connector.post_body("/v1/iso20022", &notice).expect_text(200).contains("ACTC"));
+    let derive_notice_id =
+        |id: &str| pelham_iso20022::derive_custom_id("pelham/notice", &("camt.056", 1_u16, id));
+    cluster.run_as(0, &format!("lookup {}", derive_notice_id("EXAMPLE-0056"))).expect_exit(0);
+    let path = format!("/v1/transfers/{}/resolve?transfer_id=true", derive_notice_id("CLOSED"));
+    assert_eq!(connector.post_body(&path, "").expect_json(200)["outcome"], "expired");
     // The first has the id of the delivered notice.
-    for message in [cancellation.clone(), cancellation.replace("EXAMPLE-0056", "OTHER")] {
+    for id in ["EXAMPLE-0056", "OTHER", "CLOSED"] {
+        let message = cancellation.replace("EXAMPLE-0056", id);
         connector.post_body("/v1/iso20022", &message).expect_json(403);
         connector.post_body("/v1/messages", json!({ "xml": message })).expect_json(403);
     }
     cluster.run_as(0, "lookup Q").expect_exit(4);
+}
+
+/// See `journal/bug-submit-token-lists-payments.md`.
+#[test]
+#[should_panic(expected = "the report shows whether a payment is at the location")]
+fn known_issue_a_submit_token_learns_whether_a_payment_is_at_a_location() {
+    let cluster = TestCluster::start();
+    let mut connector = TestConnector::start(&cluster, 0, "--scoped-token-file submit=submit");
+    connector.authorization = format!("Bearer {}", read_file(&cluster, "submit").trim());
+    let entry =
+        cluster.run_as(0, "transfer --to 1 --amount 1 --currency EUR --json").expect_json(0);
+    let [used, unused] = [entry["position"].as_u64().unwrap(), 9999].map(|position| {
+        let location = format!("{}-{position}", entry["height"]);
+        let query =
+            PACS028.replace("</TxInf>", &format!("<ClrSysRef>{location}</ClrSysRef></TxInf>"));
+        let report = connector.post_body("/v1/iso20022", query).expect_text(200);
+        let (_, status) = report.split_once("<TxSts>").unwrap();
+        status.replace(&location, "")
+    });
+    assert_eq!(used, unused, "the report shows whether a payment is at the location");
 }
 
 #[test]

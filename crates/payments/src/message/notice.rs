@@ -10,7 +10,7 @@ use pelham_iso20022::{
     Notice, OriginalPayment, Reason, References, Rejection, Request, Routing, derive_custom_id,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{AccountId, AccountStatus, Outcome};
+use pelham_types::{AccountId, AccountStatus, Outcome, Role};
 
 use super::selection::{Search, Selection};
 use crate::{
@@ -59,6 +59,13 @@ impl PreparedNotice {
     /// Iterates over the payments that the notice names.
     pub fn iter_subjects(&self) -> impl Iterator<Item = &OriginalPayment> {
         self.notice.payments.iter().flatten()
+    }
+
+    /// Returns whether the notice has an entry with the same content. A close of its id matches any content,
+    /// and so does not count.
+    pub async fn has_own_entry(&self, ledger: &impl Ledger) -> bool {
+        let own = find_earlier_result(ledger, slice::from_ref(&self.transfer)).await;
+        matches!(own, Some(TransferResult::Certified(x)) if x.get_entry().get_role() != Role::Close)
     }
 
     /// Returns the status of each cancelled payment, and then that of the notice. It is committed at most

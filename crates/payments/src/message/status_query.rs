@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Ledger, Unavailable,
     booking::{build_booking, extract_references},
-    find_earlier_result, legacy,
+    legacy,
     links::follow_links,
     open_payments::find_latest_entry,
     settlement::build_status,
@@ -48,8 +48,7 @@ impl PreparedMessage {
     /// Returns whether this is a notice that has a certified entry with the same content.
     pub async fn is_repeated_notice(&self, ledger: &impl Ledger) -> bool {
         let Some(notice) = &self.notice else { return false };
-        let result = find_earlier_result(ledger, std::slice::from_ref(&notice.transfer)).await;
-        matches!(result, Some(TransferResult::Certified(_)))
+        notice.has_own_entry(ledger).await
     }
 }
 
