@@ -24,9 +24,10 @@ So the order of the pauses decided, and within one pause the order in which the 
 **Fix.** The arrival is an interval. The nonce stores its upper bound, and a delayed request compares its lower bound with that. Of two requests whose intervals overlap, the second to reach the ledger gets 409, so no 200 is undone.
 The cost is a needless 409 for a second change within the second after a pause.
 
-**The same mistake elsewhere.** `pelham control --id` bypassed the control's sequence, so any delayed request could undo it. It now makes the change in the sequence first, and then records it under its id.
+**The same mistake elsewhere.** `pelham control --id` bypassed the control's sequence, so any delayed request could undo it. It now records the change in the sequence too, [after the entry under its id](bug-control-with-an-id-applies-twice.md).
 
 **Tests.** `a_control_from_a_paused_process_undoes_none_that_may_have_arrived_later` and `command_with_an_id_supersedes_a_delayed_request`.
 
 **What stays open.** A delayed stricter limit or freeze can follow a loosening by the administrators within its 10 minutes. A sequence would stop it, but a freeze would then wait for reads, and a thief with the client key could lengthen the sequence.
-The other remedy is a time for each control in the account's certified state. Neither was tried, because the delayed request only tightens. The second entry of a command with `--id` has no order either, so it can follow a later request if it is delayed itself.
+The other remedy is a time for each control in the account's certified state. Neither was tried, because the delayed request only tightens. The entry under a command's `--id` has no order either, so it can follow a later request if it is delayed after the command has read the sequence.
+`known_issue_a_delayed_freeze_follows_a_loosening_by_the_administrators` and `known_issue_a_delayed_entry_under_a_chosen_id_undoes_a_later_change` show them.

@@ -24,9 +24,9 @@ use crate::{Ledger, OperationResult, Unavailable};
 /// Bounds the ids that a request reads, and keeps their entries out of the archive.
 const PERIOD_MS: u64 = 600_000;
 const LOOKUP_COUNT: u32 = 4;
-/// Up to this age, a request is concurrent with one that has arrived after it, and follows that.
+/// Up to this age, a request for a control is concurrent with one that has arrived after it, and follows that.
 /// The caller of an older one may have given up, and made that change.
-const MAX_CONCURRENT_AGE: Duration = Duration::from_secs(1);
+pub const MAX_CONCURRENT_CONTROL_AGE: Duration = Duration::from_secs(1);
 /// Arrival times that differ by no more than this are equal within the precision of the clocks' readings.
 const MAX_CLOCK_ERROR_MS: i32 = 100;
 
@@ -95,15 +95,30 @@ pub async fn set_control(
         let transfer = Transfer::from_instruction(instruction);
         return OperationResult::Outcome(ledger.submit_transfer(transfer).await);
     }
-    let result = set_reversible_control(ledger, instruction, arrival_interval).await;
-    result.unwrap_or_else(OperationResult::from)
+    let result = follow_sequence(ledger, instruction, arrival_interval, true).await;
+    result.and_then(|result| result.ok_or(Unavailable)).unwrap_or_else(OperationResult::from)
 }
 
-async fn set_reversible_control(
+/// Returns why [`set_control`] would refuse the reversible `instruction` now, if it would. It submits nothing.
+pub async fn find_control_refusal(
     ledger: &impl Ledger,
     instruction: Instruction,
     arrival_interval: RangeInclusive<Instant>,
-) -> Result<OperationResult, Unavailable> {
+) -> Result<Option<String>, Unavailable> {
+    Ok(match follow_sequence(ledger, instruction, arrival_interval, false).await? {
+        Some(OperationResult::Refusal(cause)) => Some(cause),
+        _ => None,
+    })
+}
+
+/// Reads the control's changes since the arrival, and appends `instruction` unless one supersedes it.
+/// Returns `None` in place of that submission unless `may_submit`.
+async fn follow_sequence(
+    ledger: &impl Ledger,
+    instruction: Instruction,
+    arrival_interval: RangeInclusive<Instant>,
+    may_submit: bool,
+) -> Result<Option<OperationResult>, Unavailable> {
     let (arrived_at, read_at) = arrival_interval.into_inner();
     let mut time_ms = ledger.fetch_recent_header().await?.time_ms;
     let arrival_ms = time_ms.saturating_sub(arrived_at.elapsed().as_millis() as u64);
@@ -119,9 +134,13 @@ async fn set_reversible_control(
             continue;
         }
         if entries.is_empty() {
-            if let Some(entry) = later_change.take_if(|_| arrived_at.elapsed() > MAX_CONCURRENT_AGE)
+            if let Some(entry) =
+                later_change.take_if(|_| arrived_at.elapsed() > MAX_CONCURRENT_CONTROL_AGE)
             {
-                return Ok(report_later_change(&transfer, entry));
+                return Ok(Some(report_later_change(&transfer, entry)));
+            }
+            if !may_submit {
+                return Ok(None);
             }
             let expires_at_ms = Some((position.period + 1) * PERIOD_MS - 1);
             let attempt = latest_arrival.add_nonce(Transfer { expires_at_ms, ..transfer.clone() });
@@ -129,7 +148,7 @@ async fn set_reversible_control(
                 ledger.submit_transfer(attempt.with_id(position.derive_id(&instruction))).await;
             let entry = result.get_entry().ok_or(Unavailable)?.clone();
             if entry.is_own() && entry.get_outcome() != Outcome::Expired {
-                return Ok(OperationResult::Outcome(result));
+                return Ok(Some(OperationResult::Outcome(result)));
             }
             entries.push(entry);
         }

@@ -50,7 +50,9 @@ pub use answers::{Answer, submit_answers};
 pub use booking::{build_booking, find_business_date};
 pub use configuration_check::MAX_CONFIGURATION_AGE;
 pub use content::{CheckedContent, PayloadError, check_content, is_answerable};
-pub use controls::{is_reversible_control, set_control};
+pub use controls::{
+    MAX_CONCURRENT_CONTROL_AGE, find_control_refusal, is_reversible_control, set_control,
+};
 pub use duplicates::find_duplicates;
 pub use funding::{finish_approved_action, get_reported_id, submit_funding};
 pub use heights::HeightTracker;

@@ -1,27 +1,29 @@
 //! `pelham account`, `control` and `administrator`: an account's limits and flags, and who may loosen them.
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, ops::RangeInclusive, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
 use pelham_ceremony::KeyArguments;
 use pelham_client::{ReadOptions, TransferResult};
 use pelham_config::save_secret;
 use pelham_crypto::signature::PublicKey;
-use pelham_payments::{OperationResult, is_reversible_control};
+use pelham_payments::{OperationResult, Submission, find_control_refusal, is_reversible_control};
 use pelham_scheme::controls::{AccountView, ControlName, ControlRequest};
 use pelham_signer::KeyLocation;
 use pelham_types::{
-    Action, Administrators, ClientKeys, OPERATOR, Operation, TransferId, derive_transfer_id,
+    Action, Administrators, ClientKeys, Instruction, OPERATOR, Operation, TransferId,
+    derive_transfer_id,
 };
 use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::{
     exit::Exit,
-    output::Output,
+    output::{Output, print_note},
     payment::{Reporter, parse_name},
     proposal::OperatorArguments,
     session::{ClientArguments, ReadArguments, convert_read_error},
+    signals::wait_for_termination,
 };
 
 #[derive(clap::Args)]
@@ -129,27 +131,38 @@ pub async fn set_control(arguments: ControlArguments) -> anyhow::Result<Exit> {
     .map_err(anyhow::Error::msg)?;
     let is_new =
         action.proposal.file.is_none() && action.find_earlier_entry(&session).await?.is_none();
-    // Only a change in the control's sequence stops delayed requests, so `--id` gets a second entry.
+    let (member, arrival) = (session.member, started_at..=started_at);
+    let control = Action::Control { member, instruction };
     if is_new && is_reversible_control(&instruction) {
         action.check_options(&session)?;
-        let submission = session.create_settler()?.begin_submission();
-        let arrival = started_at..=started_at;
-        let result = match pelham_payments::set_control(&submission, instruction, arrival).await {
-            OperationResult::Outcome(result @ TransferResult::Certified(_)) => result,
-            OperationResult::Refusal(cause) => {
-                return Err(Exit::Rejected.wrap_error(anyhow!(cause)));
-            }
-            _ => {
-                let error =
-                    anyhow!("the control may still take effect; run the same command again");
-                return Err(Exit::Unknown.wrap_error(error));
-            }
+        let settler = session.create_settler()?;
+        let submission = settler.begin_submission();
+        let refuse_request = |cause| Exit::Rejected.wrap_error(anyhow!("{cause}"));
+        let build_unknown = || {
+            let error = anyhow!("the control may still take effect; run the same command again");
+            Exit::Unknown.wrap_error(error)
         };
         if action.id.is_none() {
+            let result = match pelham_payments::set_control(&submission, instruction, arrival).await
+            {
+                OperationResult::Outcome(result @ TransferResult::Certified(_)) => result,
+                OperationResult::Refusal(cause) => return Err(refuse_request(cause)),
+                _ => return Err(build_unknown()),
+            };
             let id = result.get_entry().map_or(instruction.id, |entry| entry.get_payment_key().1);
             let receipt_file = action.receipt.as_deref();
             return Reporter { session: &session, id, receipt_file }.report_result(&result);
         }
+        let refusal = find_control_refusal(&submission, instruction, arrival.clone()).await;
+        if let Some(cause) = refusal.map_err(|_| build_unknown())? {
+            return Err(refuse_request(cause));
+        }
+        // The entry under `--id` comes first, so that no change is in effect while that id has no outcome.
+        let exit = action.run_action(&session, reference, control, None).await?;
+        if exit == Exit::Success {
+            repeat_in_sequence(&settler.begin_submission(), instruction, arrival).await;
+        }
+        return Ok(exit);
     } else if is_new {
         let account = session.client.get_account(session.member, ReadOptions::default()).await;
         ensure!(
@@ -158,8 +171,26 @@ pub async fn set_control(arguments: ControlArguments) -> anyhow::Result<Exit> {
              administrators for `pelham approve --administrator-key FILE`"
         );
     }
-    let member = session.member;
-    action.run_action(&session, reference, Action::Control { member, instruction }, None).await
+    action.run_action(&session, reference, control, None).await
+}
+
+/// Records the change `instruction` again in its control's sequence, because only that stops delayed requests.
+async fn repeat_in_sequence(
+    submission: &Submission,
+    instruction: Instruction,
+    arrival: RangeInclusive<Instant>,
+) {
+    let is_recorded = tokio::select! {
+        result = pelham_payments::set_control(submission, instruction, arrival) => {
+            matches!(result, OperationResult::Outcome(TransferResult::Certified(_)))
+        }
+        () = wait_for_termination() => false,
+    };
+    if !is_recorded {
+        print_note(format_args!(
+            "note: another request may change this control too; read the account"
+        ));
+    }
 }
 
 pub async fn run_administrator_action(action: AdministratorAction) -> anyhow::Result<Exit> {

@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// A longer gap between two heartbeats is a pause.
-const MIN_PAUSE: Duration = Duration::from_secs(2);
+/// A longer gap between two heartbeats is a pause. In a shorter one, all requests count as concurrent.
+const MIN_PAUSE: Duration = pelham_payments::MAX_CONCURRENT_CONTROL_AGE;
 /// The time after a pause in which the process accepts the connections and reads the requests that have waited.
 const RESUMPTION_PERIOD: Duration = Duration::from_secs(1);
 
@@ -64,5 +64,16 @@ mod tests {
             (heartbeats.record_heartbeat(now) - started_at).as_millis()
         });
         assert_eq!(arrivals_ms, [200, 200, 200, 200, 200, 10_100, 10_100]);
+    }
+
+    /// Controls whose arrivals differ by over a second must keep their order.
+    #[test]
+    fn gap_of_over_a_second_is_a_pause() {
+        let started_at = Instant::now();
+        let mut heartbeats = Heartbeats { last_at: started_at, pause: None };
+        assert_eq!(
+            heartbeats.record_heartbeat(started_at + Duration::from_millis(1001)),
+            started_at
+        );
     }
 }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use pelham_payments::{OperationResult, set_control};
+use pelham_client::Transfer;
+use pelham_payments::{Ledger, OperationResult, find_control_refusal, set_control};
 use pelham_types::{Control, Instruction, Kind, Outcome, TransferId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -99,4 +100,36 @@ fn a_control_from_a_paused_process_undoes_none_that_may_have_arrived_later() {
         set_sign_off(&fixture, false, Duration::ZERO);
         assert!(!is_signed_off(&fixture));
     }
+}
+
+#[test]
+fn the_check_of_a_delayed_control_finds_a_later_change_and_submits_nothing() {
+    let fixture = Fixture::with_options(Options::default());
+    advance_time(&fixture, Duration::from_secs(10));
+    set_sign_off(&fixture, true, Duration::ZERO);
+    advance_time(&fixture, Duration::from_secs(5));
+    for (is_signed_off, delay_s, is_refused) in
+        [(false, 8, true), (true, 8, false), (false, 2, false)]
+    {
+        let refusal = fixture.run_session(DEBTOR, async |session| {
+            let arrived_at = Instant::now() - Duration::from_secs(delay_s);
+            find_control_refusal(session, build_sign_off(is_signed_off), arrived_at..=arrived_at)
+                .await
+        });
+        assert_eq!(refusal.is_ok_and(|x| x.is_some()), is_refused, "{is_signed_off}, {delay_s} s");
+    }
+    assert!(is_signed_off(&fixture));
+}
+
+/// `pelham control --id` makes its change under that id, which is in no sequence.
+/// See `journal/bug-paused-connectors-reorder-controls.md`.
+#[test]
+#[should_panic(expected = "a delayed entry has undone a later change")]
+fn known_issue_a_delayed_entry_under_a_chosen_id_undoes_a_later_change() {
+    let fixture = Fixture::with_options(Options::default());
+    let delayed = Transfer::from_instruction(build_sign_off(false));
+    advance_time(&fixture, Duration::from_secs(10));
+    set_sign_off(&fixture, true, Duration::ZERO);
+    fixture.run_session(DEBTOR, async |session| session.submit_transfer(delayed).await);
+    assert!(is_signed_off(&fixture), "a delayed entry has undone a later change");
 }

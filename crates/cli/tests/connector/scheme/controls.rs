@@ -75,3 +75,42 @@ fn command_with_an_id_supersedes_a_delayed_request() {
     let result = runtime.block_on(set_control(&submission, instruction, arrived_at..=arrived_at));
     assert!(matches!(result, OperationResult::Refusal(_)), "{result:?}");
 }
+
+/// Otherwise an interrupted command could leave a change whose id has no outcome, and its retry would apply again.
+#[test]
+fn command_with_an_id_makes_its_first_change_under_that_id() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let entry = cluster.run_as(0, "control sign-off --id A --json").expect_json(0);
+    let items = wait_for_items(&connector, "events=true&direction=incoming", 2);
+    assert_eq!(list_fields(&items, "event"), ["control", "control"]);
+    assert_eq!(items[0]["id"].as_str().unwrap(), entry["id"]);
+}
+
+/// See `journal/bug-paused-connectors-reorder-controls.md`.
+#[test]
+#[should_panic(expected = "a delayed freeze has followed its later removal")]
+fn known_issue_a_delayed_freeze_follows_a_loosening_by_the_administrators() {
+    let (cluster, runtime) = (TestCluster::start(), tokio::runtime::Runtime::new().unwrap());
+    let _context = runtime.enter();
+    let key = cluster.run_command("administrator keygen --key-file a.key").expect_exit(0).stdout;
+    let command = format!("administrator set --member 0 --key {} --threshold 1", key.trim());
+    cluster.run_as(OPERATOR, &command).expect_exit(0);
+    let arrived_at = tokio::time::Instant::now() - std::time::Duration::from_secs(30);
+    for command in [
+        "control freeze",
+        "control freeze --off --proposal p.json",
+        "approve p.json --administrator-key a.key",
+    ] {
+        cluster.run_as(0, command).expect_exit(0);
+    }
+    let client = cluster.cluster.create_client(AccountId(0)).unwrap();
+    let submission = Settler::new(client, TIMEOUT).begin_submission();
+    let freeze =
+        Instruction::new_control(TransferId::now_v7(), Control::Freeze { is_frozen: true });
+    let result = runtime.block_on(set_control(&submission, freeze, arrived_at..=arrived_at));
+    assert!(
+        matches!(result, OperationResult::Refusal(_)),
+        "a delayed freeze has followed its later removal"
+    );
+}
