@@ -9,7 +9,7 @@ Reading found two more waits: a standby did not ask for any bundle of a member i
 
 | option | verdict |
 | --- | --- |
-| own bundles always | chosen: one rule. A bank that sends both payments and answers signs up to twice as many bundles |
+| own bundles always | chosen: one rule. With two phases on 120 machines under attack, one run each: 19,247 bundles against 13,200, 2% more CPU time in the validators, and a final p99 of 3.2 s against 5.1 |
 | own bundles only while payments are refused | not built: an answer in a bundle that was signed just before the debt still waits for all of it |
 | a second router with its own connections | not built: it doubles the subscriptions, and each carries the configuration |
 

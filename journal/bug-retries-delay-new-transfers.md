@@ -18,6 +18,11 @@
 | always `UsedIds`, and look-ups for the receipts | not built: each ordinary retry would take another round trip, and look-ups can be refused |
 | follow any gateway's `UsedIds` | rejected: one lying standby would make the client sign every bundle again, outside the copy budget |
 
-**Cost.** A new transfer that shares a bundle with a retry is encrypted and uploaded twice, as before.
+**That was not enough on 120 machines.** With 15,000 retries a second beside 30,000 new transfers, the p99 was 4.5 s, against 2.2 s without `UsedIds`, in one run each. Retries took 65 ms at the median, so the budget was not the bottleneck there. The time was in `upload`:
+nearly every bundle of a large bank had a retry, and was uploaded for nothing, so its link carried 2.5 times the new load. While over a quarter of its bundles have retries, the client now sends their ids first.
+
+A review found that the first version looked ids up after 50 ms even without budget, so a member could have caused unpaid disk reads. A check of ids is now charged like a `Submit`, and skipped groups are reported as used without a look-up.
+
+**Cost.** A new transfer that shares a bundle with a retry is encrypted twice, and takes one more round trip.
 
 **Tests.** `crates/gateway/tests/service/retries.rs`, and those of `RepeatQueue`.

@@ -151,7 +151,11 @@ impl Gateway {
         let mut found = match found {
             Some(found) => found,
             None => {
-                let _slot = self.wait_for_retry_budget(requester, deadline).await;
+                // These are the ids of skipped groups, so most are used. No look-up may bypass the budget.
+                let Some(_slot) = self.wait_for_retry_budget(requester, deadline).await else {
+                    requester.send_message(&ServerMessage::UsedIds(ids.to_vec()));
+                    return Ok(());
+                };
                 self.run_retry_job(requester, move |gateway| {
                     Ok((gateway.state.find_entries(member, &ids)?, 0))
                 })

@@ -108,15 +108,25 @@ impl Gateway {
         may_have_new_ids: bool,
     ) {
         self.wait_for_budget(&requester).await;
-        self.charge_budget(&requester, Duration::ZERO);
-        match self.state.admit_ids(self.get_time_ms(), &requester, ids) {
-            Ok(waiter) => drop(tokio::spawn(Arc::clone(self).answer_from_index(
-                waiter,
-                None,
-                may_have_new_ids,
-            ))),
+        let admission = self.state.admit_ids(self.get_time_ms(), &requester, ids);
+        let (member, mut cost) = (requester.get_member(), Duration::ZERO);
+        match admission {
+            // This look-up does not wait for the budget for retries, so it is charged like that of a `Submit`.
+            Ok(waiter) if may_have_new_ids => {
+                let find_entries = move |gateway: &Self| {
+                    let found = gateway.state.find_entries(member, &waiter.ids)?;
+                    Ok(Admission::Executed(waiter, found))
+                };
+                let result;
+                (result, cost) = self.run_blocking(find_entries).await;
+                self.finish_request(&requester, result);
+            }
+            Ok(waiter) => {
+                drop(tokio::spawn(Arc::clone(self).answer_from_index(waiter, None, false)))
+            }
             Err(refusal) => requester.send_message(&ServerMessage::Refused(refusal)),
         }
+        self.charge_budget(&requester, cost);
     }
 
     pub(crate) async fn handle_probe(&self, requester: &Requester, size_bytes: usize) {
