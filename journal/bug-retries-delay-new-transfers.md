@@ -20,6 +20,7 @@
 
 **That was not enough on 120 machines.** With 15,000 retries a second beside 30,000 new transfers, the p99 was 4.5 s, against 2.2 s without `UsedIds`, in one run each. Retries took 65 ms at the median, so the budget was not the bottleneck there. The time was in `upload`:
 nearly every bundle of a large bank had a retry, and was uploaded for nothing, so its link carried 2.5 times the new load. While over a quarter of its bundles have retries, the client now sends their ids first.
+Its run on 120 machines decided nothing: member 1 fell 14 s behind, and on that cluster the starting commit had a p99 of 7 to 10 s under attack without any retry.
 
 A review found that the first version looked ids up after 50 ms even without budget, so a member could have caused unpaid disk reads. A check of ids is now charged like a `Submit`, and skipped groups are reported as used without a look-up.
 

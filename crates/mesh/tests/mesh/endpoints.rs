@@ -303,6 +303,50 @@ fn link_is_intermittent_while_cut_offs_follow_each_other() {
     assert_eq!(cluster.get_connectivity(0, 2), Connectivity::Responsive);
 }
 
+/// Validator 0 shares a link between both directions, of which it needs about two thirds, and loses nine
+/// tenths of it for 2 s. Returns the time from then until the link last drops a packet, within 10 s.
+fn measure_congestion_ms() -> u64 {
+    const VALIDATOR_COUNT: usize = 16;
+    const LINK_BYTES_PER_MS: usize = 4000;
+    const QUEUE_BYTES: usize = 60 * LINK_BYTES_PER_MS;
+    let mut cluster = Cluster::start_connected(VALIDATOR_COUNT, 1400);
+    let (mut queued_bytes, mut dropped_at_ms) = (0, 0u64);
+    for time_ms in 0..13_000 {
+        let step = time_ms / 48;
+        let (sender, topic) = (time_ms as usize % 48, 1 + step as u32);
+        if let Some(endpoint) = cluster.endpoints.get_mut(sender) {
+            let get_priority = |old| match old {
+                0 => Some(Priority::Urgent),
+                _ => (old + 8 > topic).then_some(Priority::Normal),
+            };
+            endpoint.update_priorities(get_priority);
+            cluster.publish(sender, 0, &[0; 1000], Priority::Urgent);
+            cluster.publish(sender, topic, &[0; 3000], Priority::Normal);
+        }
+        let divisor = if (1000..3000).contains(&time_ms) { 10 } else { 1 };
+        queued_bytes = usize::saturating_sub(queued_bytes, LINK_BYTES_PER_MS / divisor);
+        cluster.run(1, |_, packet| {
+            if packet.sender != 0 && packet.recipient != 0 {
+                return true;
+            }
+            let has_room = queued_bytes + packet.bytes.len() <= QUEUE_BYTES;
+            match has_room {
+                true => queued_bytes += packet.bytes.len(),
+                false => dropped_at_ms = time_ms,
+            }
+            has_room
+        });
+        cluster.delivered.clear();
+    }
+    dropped_at_ms.saturating_sub(3000)
+}
+
+#[test]
+fn repeats_do_not_keep_a_link_congested() {
+    let times_ms = [(); 2].map(|()| measure_congestion_ms());
+    assert!(times_ms.iter().all(|time_ms| *time_ms < 3000), "congested for {times_ms:?} ms");
+}
+
 /// Sends 20 messages in 1 s to a peer that answers nothing, and asserts that none is repeated.
 /// Returns the number of heartbeats.
 fn count_heartbeats_to_late_peer() -> usize {

@@ -1,0 +1,28 @@
+# Mesh repeats sustain congestion
+
+**Found by** a model tester. When a validator shared its bank's link and that lost nine tenths of its rate for 2 s, the validator's offered mesh traffic rose from 4-7 Mbit/s to 180-230, and its peers' doubled. With 31 validators and a link that was 65% used, it stayed at 60 to 112 Mbit/s for 4 s after the rate had returned.
+
+**Cause.** Once a link is intermittent, every gap in its packets counts as a further interruption. So both ends repeat all unacknowledged messages blindly, which overfills the queue, which makes gaps. In the test's model that state never ends.
+
+**Fix.** A cut-off silences a peer, and congestion does not. An intermittent link whose peer has been heard without a silence for 3 timeouts repeats only urgent messages and those that are reported lost. After 16 timeouts, gaps no longer count. Every packet still counts, and the first rule leaves the times of urgent repeats as they were.
+
+The victims of a fast rotation are also heard at short intervals, and need blind repeats. The table has the time until the model's link last drops a packet, and the score of `pelham-attack measure --validators 24 --cpu-percent 100 --seed-count 20`, all in ms:
+
+| option | congestion | `fast-rotation` | `fast-partial-rotation` | `equivocation-with-inbound-loss` |
+| --- | --- | --- | --- | --- |
+| before | over 10,000 | 657 | 600 | 677 |
+| gaps count for 3 timeouts, the first guess | 615-759 | 704 | 650 | 720 |
+| gaps count for 8 | 950-1,047 | 662 | 584 | 711 |
+| only urgent and lost messages after 2 | | 673 | 602 | 700 |
+| only urgent and lost messages after 3 | 1,335-1,383 | | | |
+| that, and gaps count for 16: chosen | | 662 | 606 | 688 |
+
+On 120 machines under `mixed` and `random`, one run each, a round took 151 ms against 149 without the rules, and the median transfer 784 ms against 749.
+
+A sixteenth of the credit on a lossy link was also built. With a backlog of own batches in the model it dropped 18 to 24 MB against 32, and 124 before any fix, which did not justify a third rule.
+
+**On real processes,** with 19 validators, a shared link of 108 Mbit/s that was 80% used, and the fixes of [repair](bug-repair-saturates-a-shared-link.md) and of the client's copies: the bank's p99 was under 2 s again 6 s after the slow period, and the link had spare capacity after 10 and 12 s, in two runs. With only the client's fix it stayed saturated to the end.
+
+**What remains.** While the link is so slow that peers fall silent, it cannot be told from a cut-off, and the validator offers as much as before. Messages that are reported lost are repeated at up to 300 KB/s for each link, so peers offer up to three times their usual traffic while the bank's backlog fills the queue.
+
+**Test.** `repeats_do_not_keep_a_link_congested`.
