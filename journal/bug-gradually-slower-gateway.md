@@ -8,6 +8,6 @@
 
 **Fix.** A gateway ranks below its equals while most standbys have asked for over 60% of its recent bundles. Standbys compare a bundle with other batches, not with the median. The p99 is then 1,490 ms.
 
-Standbys that lie together can thus make a client change its primary. Against those, the p99 of the model did not change.
+**Cost.** Standbys that lie together can now make a client leave an honest primary. In the model, a bank with 250 transfers/s then has 0.28% of late bundles instead of 0.06%. The other five cases against liars are no worse.
 
 **Test.** `small_bank_leaves_a_gateway_that_raises_its_median_latency_step_by_step`. It has not run on real processes: `slow-gateway` has a fixed delay.
