@@ -28,6 +28,16 @@ A fixed memory would also hold back the unread bundles of a short burst on a fas
 
 **On real processes** the script now ends with a p99 of 254 ms and 20 copies, and its control with 264 ms and 10. With 31 validators the p99 fell below 2 s after 16 s instead of 22. Those are single runs on a busy machine, and both had later stalls of all banks.
 
+With [near gateways](near-gateways.md), and an uplink that the bank shares with its validator, single runs gave these times until a p99 under 2 s:
+
+| interface | validators; use of the uplink | recovery, s | the spare capacity's time, s |
+| --- | --- | --- | --- |
+| library | 19; 80% | 4 (10 before) | 7 |
+| pacs.008 | 16; 76% | 8 | 5.5 |
+| two phases, until final | 16; 82% | 6 | 8 |
+
+When the validator's downlink shared the limit too (85% used), recovery took 12 s against 9, with or without this fix. The link then stayed saturated by the mesh's repeats and by chunk repair, which this fix does not touch.
+
 **Cost.** On a link that stays too slow, the model settles 89 to 90% of the capacity instead of 83 to 86%, but a bundle on a starved connection waits longer: the p99 of the admitted ones is 4.0 to 5.5 s instead of 2.6 to 3.3.
 At 90% use, recovery still takes 2.4 times the least time.
 
