@@ -43,6 +43,32 @@ The p99 of 688 is one bank on a machine with 62% steal time. Another build witho
 
 Earlier requests doubled the hedges, from 1,834 to 3,635, so the budget postponed them again. They were dropped.
 
+## A second series
+
+It had the final code: also the own validator's connection, a second failover stage after twice the timeout, and refusals counted against a near gateway. Those three were not timed apart. Small banks now sent 86% of their load to their own site, and a median acknowledgement took under 1 ms instead of 41.
+
+**It confirms no gain in the p99.** These machines were worse. In most runs of every build, the starting commit included, one of the largest banks had a machine with 50% steal time or more and fell behind. Except in the last row, starved machines of an earlier run had the Byzantine indexes.
+
+| final code | p50 / p99 | p99 of banks 0, 1 and 2, with half of the bundling wait | round | the frame thread's CPU time in a round |
+| --- | --- | --- | --- | --- |
+| the starting commit | 779 / 10,027 | | 145 | |
+| `mixed` | 741 / 8,258 | 1,374; 1,211; 6,332 | 152 | 59 |
+| `combined` | 722 / 2,425 | 3,030; 1,192; 1,190 | 146 | 54 |
+| `--hold-ms 400` (void) | 956 / 2,245 | | 177 | 57 |
+| half the bundle interval in a slow network (void) | 786 / 2,523 | 2,302; 1,641; 2,153 | 153 | 62 |
+| the same on unchosen machines | 808 / 10,617 | 1,503; 1,338; 7,493 | 154 | 63 |
+
+Holds of 100 and 220 ms and `equivocate` did not run.
+
+**The shorter interval was not kept.** It saves a small bank about 30 ms and a large one 10, but doubles the signatures, for about 4 ms of each frame thread's round. The p50 was lower in the first series and higher in the second.
+
+## What stands in the way
+
+- **The largest bank still copies a quarter of its load under attack.** 10 to 19% are hedges of bundles that their primary has sealed, sent at an age of 600 to 900 ms, and the receipt follows after about 300. On a machine near its limit that is what saturates it, as under `combined` above. The limit for a saturated link covers only unacknowledged uploads.
+  A standby's request does not say whether the bundle is in no batch, or in one that is slow to become available. With that, the two could have separate budgets. Not tried.
+- **A cut-off after the acknowledgement** holds the bundle until the release, or until standbys ask, which takes 350 ms or more. At a hold of 400 ms that was 45% of the slowest 2%.
+- **A starved machine cannot carry its bank's load**, whatever the routing: every gateway's acknowledgement took over 1 s there.
+
 ## What each part does in the router's model
 
 It has no bandwidth and no TCP backoff beyond twice the cut-off, so it shows copies and lies, not the gain. A bank sends 2,500 transfers/s for 20 s. Cells are the p99 and the copies for each bundle.
