@@ -41,5 +41,8 @@ When the validator's downlink shared the limit too (85% used), recovery took 12 
 **Cost.** On a link that stays too slow, the model settles 89 to 90% of the capacity instead of 83 to 86%, but a bundle on a starved connection waits longer: the p99 of the admitted ones is 4.0 to 5.5 s instead of 2.6 to 3.3.
 At 90% use, recovery still takes 2.4 times the least time.
 
+**Open.** The share does not cover copies of *acknowledged* bundles, because those are the defense against gateways that drop them. If standbys ask for slow batches, such copies reach a quarter of the load on a saturated link, in the model and [on 120 machines](near-gateways.md#what-stands-in-the-way):
+`known_issue_copies_of_acknowledged_bundles_take_a_large_share_of_a_saturated_uplink`. Pausing them too would let liars delay a dropped bundle by up to 2 s more.
+
 **Tests.** `backlog_of_a_slow_period_drains_at_the_spare_capacity` and `an_acknowledged_bundle_does_not_fail_over_with_a_later_one` fail without the fix.
 `unread_bundles_of_a_burst_are_copied_soon_after_it_has_left_the_uplink` guards the defense: 1,480 ms, against 1,650 before.

@@ -47,7 +47,7 @@ Earlier requests doubled the hedges, from 1,834 to 3,635, so the budget postpone
 
 It had the final code: also the own validator's connection, a second failover stage after twice the timeout, and refusals counted against a near gateway. Those three were not timed apart. Small banks now sent 86% of their load to their own site, and a median acknowledgement took under 1 ms instead of 41.
 
-**It confirms no gain in the p99.** These machines were worse. In most runs of every build, the starting commit included, one of the largest banks had a machine with 50% steal time or more and fell behind. Except in the last row, starved machines of an earlier run had the Byzantine indexes.
+**It confirms no gain.** The small banks' p50 / p99 was 709 / 1,303, against 672 / 1,188 for the starting commit. These machines were worse. In most runs of every build, the starting commit included, one of the largest banks had a machine with 50% steal time or more and fell behind. Except in the last row, starved machines of an earlier run had the Byzantine indexes.
 
 | final code | p50 / p99 | p99 of banks 0, 1 and 2, with half of the bundling wait | round | the frame thread's CPU time in a round |
 | --- | --- | --- | --- | --- |

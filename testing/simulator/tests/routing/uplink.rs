@@ -36,10 +36,12 @@ struct Report {
 
 /// Offers a bundle in each interval over a link that carries `get_capacity_ratio` of the time times
 /// that load. A bundle that the router does not admit is dropped if `is_shedding`, and waits otherwise.
+/// If `has_slow_batches`, every fourth bundle settles in twice the time, and its standbys ask until then.
 fn run_uplink(
     duration_ms: u64,
     get_capacity_ratio: impl Fn(u64) -> f64,
     is_shedding: bool,
+    has_slow_batches: bool,
 ) -> Report {
     let gateway_order = ValidatorIndex::iter_first(120).collect();
     let timing = Timing::from_round_trip(30);
@@ -68,15 +70,16 @@ fn run_uplink(
             }
         }
         bundles.retain(|&id, bundle| {
-            let Some(uploaded_at_ms) = bundle.uploaded_at_ms else {
+            let is_slow = has_slow_batches && id.is_multiple_of(4 * BUNDLE_INTERVAL_MS);
+            if is_slow || bundle.uploaded_at_ms.is_none() {
                 for &(gateway, since_ms) in &bundle.standbys {
                     if (now_ms - since_ms).is_multiple_of(REQUEST_INTERVAL_MS) {
                         router.handle_event(now_ms, gateway, GatewayEvent::BundleRequest(id));
                     }
                 }
-                return true;
-            };
-            if now_ms < uploaded_at_ms + SETTLEMENT_MS {
+            }
+            let settlement_ms = SETTLEMENT_MS << u8::from(is_slow);
+            if bundle.uploaded_at_ms.is_none_or(|time_ms| now_ms < time_ms + settlement_ms) {
                 return true;
             }
             report.results_ms.push((id, now_ms - id));
@@ -122,7 +125,7 @@ fn run_uplink(
 /// Returns the settled share of the capacity of a link that carries `capacity_ratio` times the load,
 /// and the p99 in ms.
 fn measure_constant_uplink(capacity_ratio: f64) -> (f64, u64) {
-    let report = run_uplink(DURATION_MS, |_| capacity_ratio, true);
+    let report = run_uplink(DURATION_MS, |_| capacity_ratio, true, false);
     let mut latencies_ms = Vec::from_iter(report.results_ms.iter().map(|result| result.1));
     latencies_ms.sort_unstable();
     let capacity = capacity_ratio.min(1.0) * (DURATION_MS / BUNDLE_INTERVAL_MS) as f64;
@@ -147,9 +150,17 @@ fn window_delays_no_bundle_on_a_sufficient_uplink() {
 #[test]
 fn backlog_of_a_slow_period_drains_at_the_spare_capacity() {
     let get_capacity_ratio = |now_ms| if (5000..7000).contains(&now_ms) { 0.1 } else { 1.0 } / 0.85;
-    let Report { results_ms, copy_count } = run_uplink(40_000, get_capacity_ratio, false);
+    let Report { results_ms, copy_count } = run_uplink(40_000, get_capacity_ratio, false, false);
     let late = results_ms.iter().filter(|&&(_, latency_ms)| latency_ms > 1000);
     let last_late_ms = late.map(|&(offered_at_ms, _)| offered_at_ms).max().unwrap();
     assert!(last_late_ms < 7000 + 20_000, "a bundle of {last_late_ms} ms was late");
+    assert!(16 * copy_count < results_ms.len(), "{copy_count} copies of {}", results_ms.len());
+}
+
+/// A standby's request does not tell a slow batch from a dropped bundle. See `journal/near-gateways.md`.
+#[test]
+#[should_panic(expected = "copies of")]
+fn known_issue_copies_of_acknowledged_bundles_take_a_large_share_of_a_saturated_uplink() {
+    let Report { results_ms, copy_count } = run_uplink(DURATION_MS, |_| 0.95, true, true);
     assert!(16 * copy_count < results_ms.len(), "{copy_count} copies of {}", results_ms.len());
 }
