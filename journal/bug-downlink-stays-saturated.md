@@ -34,7 +34,10 @@ The tester's script then has a median of 379 ms and a p99 of 2,867, against 1,12
 | the same, if a pause ends once the lag has grown by 3 s, not 5 | 12 s, but the pause had failed, and 45% of the pushes were copies to the end | 20 s |
 
 The shared link stayed saturated to the end of both runs, with a median of 1.1 s and a quarter of the pushes missing. What the validator sent or repaired meanwhile was not counted.
-Through pacs.008, with 1,000 payments a second on 23 Mbit/s, the whole run had a median of 1.3 s and a p99 of 3.4 s, and the link had room again after 24 s. Two phases were not run on a limited link.
+Through pacs.008, with 1,000 payments a second on 23 Mbit/s, the whole run had a median of 1.3 s and a p99 of 3.4 s, and the link had room again after 24 s.
+
+**With two phases the limit is missed.** 1,500 payments a second take 25 Mbit/s with pushes. The own validator's pushes, a seventh here, cross no link, and a pause reads those from others, so it needs about 29.
+The median was under 2 s after 8 s on 38 Mbit/s, after 22 s on 34, and not within 34 s on 30. Each is one run on an overloaded machine, and the run on 34 made no progress for 10 s, which was not traced.
 
 ## Options not taken
 
