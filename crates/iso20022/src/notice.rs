@@ -1,5 +1,7 @@
 //! A message that goes to another member and moves no money.
 
+use std::collections::BTreeSet;
+
 use pelham_crypto::Digest;
 use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, input::is_placeholder};
 
@@ -100,6 +102,27 @@ impl Notice {
     pub fn may_have_indirect_receiver(&self, configuration: &Configuration) -> bool {
         let mut receivers = self.agents.get_receivers().into_iter().flatten();
         receivers.any(|agent| agent.iter_history(configuration).next().is_some())
+    }
+
+    /// Returns each member that a past or removed directory entry makes the receiver of a notice about payments.
+    pub fn list_former_receivers(
+        &self,
+        routing: Routing,
+        signer: AccountId,
+    ) -> BTreeSet<AccountId> {
+        if !self.payments.as_ref().is_ok_and(|payments| !payments.is_empty()) {
+            return BTreeSet::new();
+        }
+        let receivers = self.agents.get_receivers().into_iter().flatten();
+        let entries = (receivers.flat_map(|agent| agent.iter_history(routing.configuration)))
+            .filter(|x| x.is_tombstone() || Some(x.first_date) <= routing.business_date);
+        let resolutions = entries.flat_map(|entry| {
+            [false, true].map(|prefers_entries| {
+                let routing = Routing { restored_entries: &[entry], prefers_entries, ..routing };
+                self.resolve_receiver(routing, signer)
+            })
+        });
+        resolutions.flatten().collect()
     }
 
     /// Checks that `signer` is the assigner, and returns the assignee.

@@ -1,7 +1,7 @@
 //! Delivers a message that moves no money as the payload of a notice. A camt.056 first cancels those of
 //! its payments that are queued.
 
-use std::slice;
+use std::{collections::BTreeSet, slice};
 
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
@@ -24,6 +24,8 @@ pub(super) struct PreparedNotice {
     pub transfer: Transfer,
     /// The same notice to each other member, if the directory decides its receiver. Validators serve no earlier one.
     former_transfers: Vec<Transfer>,
+    /// The members that have settled for the receiving bank, and so may be the other party of its payments.
+    former_receivers: BTreeSet<AccountId>,
     /// The Unix time by whose directory it is routed.
     time_ms: u64,
 }
@@ -32,7 +34,9 @@ impl PreparedNotice {
     /// Checks `notice`, which was parsed from `bytes`, as a message from `signer`.
     pub fn new(routing: Routing, signer: AccountId, mut notice: Notice, bytes: &Bytes) -> Self {
         let Routing { configuration, time_ms, .. } = routing;
-        let resolution = notice.resolve_receiver(routing, signer);
+        let former_receivers = notice.list_former_receivers(routing, signer);
+        let resolution = (notice.resolve_receiver(routing, signer))
+            .or_else(|rejection| former_receivers.first().copied().ok_or(rejection));
         let is_direct = resolution.is_ok() && !notice.may_have_indirect_receiver(configuration);
         let receiver = resolution.clone().unwrap_or_else(|rejection| {
             // It is never sent, but may have been delivered. No notice to the signer has an entry.
@@ -48,7 +52,13 @@ impl PreparedNotice {
                 .with_content_digest(notice.content_digest)
         };
         let former_transfers = receivers.map(build_transfer).collect();
-        Self { transfer: build_transfer(receiver), former_transfers, time_ms, notice }
+        Self {
+            transfer: build_transfer(receiver),
+            former_transfers,
+            former_receivers,
+            time_ms,
+            notice,
+        }
     }
 
     /// Returns why the notice may not be sent.
@@ -74,8 +84,13 @@ impl PreparedNotice {
         &self,
         ledger: &impl Ledger,
     ) -> Result<Vec<TransactionStatus>, Rejection> {
-        let Ok((selection, earlier)) = self.read_state(ledger).await else {
-            return Ok(vec![self.report_result(&TransferResult::Unknown)]);
+        let state = async {
+            let (transfer, selection) = self.select_receiver(ledger).await?;
+            let earlier = self.find_result(ledger, transfer, &selection).await?;
+            Ok::<_, Unavailable>((transfer, selection, earlier))
+        };
+        let Ok((transfer, selection, earlier)) = state.await else {
+            return Ok(vec![report_result(&self.transfer, &TransferResult::Unknown)]);
         };
         let payments = selection.as_deref().unwrap_or_default();
         // A message whose id may be another one's must change nothing.
@@ -88,11 +103,11 @@ impl PreparedNotice {
             Some(result) => result,
             None => {
                 selection?;
-                let result = ledger.submit_transfer(self.transfer.clone()).await;
+                let result = ledger.submit_transfer(transfer.clone()).await;
                 self.inspect_conflict(ledger, result).await
             }
         };
-        let status = self.report_result(&result);
+        let status = report_result(transfer, &result);
         match status.status {
             Status::Rejected(rejection) if statuses.is_empty() => return Err(rejection),
             _ => statuses.push(status),
@@ -100,29 +115,47 @@ impl PreparedNotice {
         Ok(statuses)
     }
 
-    /// Returns the payments, and the notice's result if it has one. Its current id is looked up only if
-    /// the notice would be refused, or would cancel a payment.
-    async fn read_state(
+    /// Returns the notice's transfer and its payments. It goes to their other party, although the bank that it names
+    /// may have left that member, because a copy that was routed before may still take effect.
+    async fn select_receiver(
         &self,
         ledger: &impl Ledger,
-    ) -> Result<(Result<Vec<CertifiedEntry>, Rejection>, Option<TransferResult>), Unavailable> {
-        let selection = self.select_payments(ledger).await?;
-        let searches = self.former_transfers.iter().map(|x| self.find_former_result(ledger, x));
+    ) -> Result<(&Transfer, Result<Vec<CertifiedEntry>, Rejection>), Unavailable> {
+        let selection = self.select_payments(ledger, self.transfer.creditor).await?;
+        let searches = (self.former_transfers.iter())
+            .filter(|x| selection.is_err() && self.former_receivers.contains(&x.creditor))
+            .map(async |x| Ok((x, self.select_payments(ledger, x.creditor).await?)));
+        let mut matches = try_join_all(Vec::from_iter(searches)).await?;
+        matches.retain(|(_, selection)| selection.is_ok());
+        Ok(if matches.len() == 1 { matches.remove(0) } else { (&self.transfer, selection) })
+    }
+
+    /// Returns the notice's result if it has one. The id of `transfer` is looked up only if the notice would be
+    /// refused, or would cancel a payment.
+    async fn find_result(
+        &self,
+        ledger: &impl Ledger,
+        transfer: &Transfer,
+        selection: &Result<Vec<CertifiedEntry>, Rejection>,
+    ) -> Result<Option<TransferResult>, Unavailable> {
+        let searches = (self.former_transfers.iter().chain([&self.transfer]))
+            .filter(|x| x.id != transfer.id)
+            .map(|x| self.find_former_result(ledger, x));
         let former_results = try_join_all(Vec::from_iter(searches)).await?;
         if let Some(result) = former_results.into_iter().flatten().next() {
-            return Ok((selection, Some(result)));
+            return Ok(Some(result));
         }
         let is_queued = |entry: &CertifiedEntry| entry.get_outcome() == Outcome::Queued;
         if !selection.as_ref().is_ok_and(|payments| !payments.iter().any(is_queued))
-            && let Some(entry) = ledger.find_entry(ledger.get_member(), self.transfer.id, 0).await?
+            && let Some(entry) = ledger.find_entry(ledger.get_member(), transfer.id, 0).await?
         {
-            let result = ledger.compare_entry(&self.transfer, entry).await;
-            return Ok((selection, Some(self.inspect_conflict(ledger, result).await)));
+            let result = ledger.compare_entry(transfer, entry).await;
+            return Ok(Some(self.inspect_conflict(ledger, result).await));
         }
-        Ok((selection, None))
+        Ok(None)
     }
 
-    /// Returns the result of `transfer`, which is one of `former_transfers`, if it has gone to the same bank. The
+    /// Returns the result of `transfer`, which has another receiver, if it has gone to the same bank. The
     /// content digest omits the header, in which one message to several banks may differ.
     async fn find_former_result(
         &self,
@@ -164,13 +197,6 @@ impl PreparedNotice {
         join_all(Vec::from_iter(cancellations)).await.into_iter().flatten().collect()
     }
 
-    fn report_result(&self, result: &TransferResult) -> TransactionStatus {
-        // With the payment's references or an outcome, the status could be read as that of the payment.
-        let id = result.get_entry().map_or(self.transfer.id, |entry| entry.get_payment_key().1);
-        let status = build_status(References::default(), id, result);
-        TransactionStatus { original: None, ..status }
-    }
-
     async fn inspect_conflict(
         &self,
         ledger: &impl Ledger,
@@ -185,12 +211,16 @@ impl PreparedNotice {
     }
 
     /// A notice holds customers' data, which only the other party of each of its payments may get.
-    async fn select_payments(&self, ledger: &impl Ledger) -> Selection<Vec<CertifiedEntry>> {
+    async fn select_payments(
+        &self,
+        ledger: &impl Ledger,
+        receiver: AccountId,
+    ) -> Selection<Vec<CertifiedEntry>> {
         let payments = match &self.notice.payments {
             Ok(payments) => payments,
             Err(rejection) => return Ok(Err(rejection.clone())),
         };
-        let (receiver, configuration) = (self.transfer.creditor, ledger.get_configuration());
+        let configuration = ledger.get_configuration();
         if configuration.get_account(receiver).is_some_and(|x| x.status == AccountStatus::Removed) {
             let detail = format!("member {receiver} is removed, and cannot read a notice");
             return Ok(Err(Rejection::new(Reason::ClosedAccount, detail)));
@@ -216,4 +246,11 @@ impl PreparedNotice {
             if matches!(Request::parse(&payload), Ok(Request::Notice(original))
                 if original.content_digest == self.notice.content_digest)))
     }
+}
+
+fn report_result(transfer: &Transfer, result: &TransferResult) -> TransactionStatus {
+    // With the payment's references or an outcome, the status could be read as that of the payment.
+    let id = result.get_entry().map_or(transfer.id, |entry| entry.get_payment_key().1);
+    let status = build_status(References::default(), id, result);
+    TransactionStatus { original: None, ..status }
 }

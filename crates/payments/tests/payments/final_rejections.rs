@@ -10,7 +10,7 @@ use pelham_types::{
 
 use crate::memory::START_TIME_MS;
 use crate::{
-    examples::{CAMT056, PACS004, PACS008, PACS028, UETR, add_element, name_original},
+    examples::{CAMT029, CAMT056, PACS004, PACS008, PACS028, UETR, add_element, name_original},
     fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, summarize_report},
     memory::Options,
     open_payments::{open_payment, submit_transfer},
@@ -33,9 +33,7 @@ fn build_entry(member: AccountId) -> DirectoryEntry {
 }
 
 fn replace_entry(fixture: &Fixture, entry: Option<DirectoryEntry>) {
-    let (added, removed) = (Vec::from_iter(entry), vec!["SAVEZZ00".into()]);
-    let operation = Operation::ChangeDirectory { added, removed };
-    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+    replace_entries(fixture, Vec::from_iter(entry));
 }
 
 /// Checks the message `text` under `before`, and sends it only after `send_copy` has got its answer under
@@ -191,6 +189,110 @@ fn a_notice_is_delivered_once_although_its_receiver_has_moved() {
         fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
         fixture.assert_statuses(DEBTOR, [(request.clone(), "ACTC")]);
         assert_eq!(fixture.list_outcomes(DEBTOR), [Outcome::Delivered]);
+    }
+}
+
+/// Returns the entries of `SAVEZZ00` after each way in which it can leave `member`.
+fn list_moves(member: AccountId) -> [Vec<DirectoryEntry>; 6] {
+    let today = (START_TIME_MS / 86_400_000) as u32;
+    let former = DirectoryEntry { last_date: Some(today - 1), ..build_entry(member) };
+    let current = DirectoryEntry { first_date: today, ..build_entry(AccountId(2)) };
+    let signer = if member == DEBTOR { CREDITOR } else { DEBTOR };
+    let [to_other, to_signer] = [AccountId(2), signer].map(|x| vec![build_entry(x)]);
+    let unmoved = vec![build_entry(member)];
+    [unmoved, to_other, to_signer, Vec::new(), vec![former.clone(), current], vec![former]]
+}
+
+fn replace_entries(fixture: &Fixture, added: Vec<DirectoryEntry>) {
+    let operation = Operation::ChangeDirectory { added, removed: vec!["SAVEZZ00".into()] };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+}
+
+#[test]
+fn a_resent_cancellation_request_reports_its_cancellation_after_its_receiver_has_moved() {
+    let request = name_original(CAMT056, "TxId=QUEUED-1").replace("BKABZZ00", "SAVEZZ00");
+    for added in list_moves(CREDITOR) {
+        let fixture = Fixture::new(Uetr);
+        replace_entry(&fixture, Some(build_entry(CREDITOR)));
+        let transfer = Transfer::new(CREDITOR, EUR, OPENING_BALANCE + 1).with_reference("QUEUED-1");
+        open_payment(&fixture, transfer, Mode::Queued { is_urgent: false });
+        fixture.assert_statuses(DEBTOR, [(request.clone(), "RJCT DS02")]);
+        replace_entries(&fixture, added);
+        fixture.assert_statuses(DEBTOR, [(request.clone(), "RJCT DS02")]);
+    }
+}
+
+#[test]
+fn a_notice_in_flight_and_its_repeat_reach_the_payments_other_party_once_after_a_move() {
+    for (signer, receiver, text) in [
+        (DEBTOR, CREDITOR, CAMT056.replace("BKABZZ00", "SAVEZZ00")),
+        (CREDITOR, DEBTOR, CAMT029.replace("BKAAZZ00", "SAVEZZ00")),
+    ] {
+        for added in list_moves(receiver) {
+            let fixture = Fixture::new(Uetr);
+            fixture.settle_message(DEBTOR, PACS008);
+            replace_entry(&fixture, Some(build_entry(receiver)));
+            let configuration = fixture.access_chain(|chain| chain.get_configuration());
+            let routing = Routing::new(&configuration, START_TIME_MS);
+            let original = PreparedMessage::new(routing, signer, &text.clone().into());
+            replace_entries(&fixture, added);
+            let changed = text.replace("ORDER-4471", "NOTPROVIDED");
+            fixture.assert_statuses(
+                signer,
+                [(text.clone(), "ACTC"), (text.clone(), "ACTC"), (changed, "AM05")],
+            );
+            let report = fixture
+                .run_session(signer, async |session| original.settle_transactions(session).await);
+            assert_eq!(summarize_report(&report), "ACTC");
+            let outcomes = fixture.list_outcomes(signer);
+            assert_eq!(outcomes.iter().filter(|x| **x == Outcome::Delivered).count(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_notice_reaches_no_member_that_is_no_party_or_has_never_settled_for_its_receiver() {
+    let first_date = (START_TIME_MS / 86_400_000) as u32 + 5;
+    let future = DirectoryEntry { first_date, ..build_entry(CREDITOR) };
+    for added in [build_entry(AccountId(3)), future] {
+        let fixture = Fixture::new(Uetr);
+        fixture.settle_message(DEBTOR, PACS008);
+        replace_entry(&fixture, Some(build_entry(AccountId(2))));
+        replace_entry(&fixture, Some(added));
+        fixture.assert_statuses(DEBTOR, [(CAMT056.replace("BKABZZ00", "SAVEZZ00"), "AGNT")]);
+    }
+}
+
+/// See `journal/bug-notice-rejected-after-a-move.md`.
+#[test]
+fn known_issue_a_resent_cancellation_request_is_rejected_after_its_sender_has_moved() {
+    let request = name_original(CAMT056, "TxId=QUEUED-1").replace("BKAAZZ00", "SAVEZZ00");
+    let fixture = Fixture::new(Uetr);
+    replace_entry(&fixture, Some(build_entry(DEBTOR)));
+    let transfer = Transfer::new(CREDITOR, EUR, OPENING_BALANCE + 1).with_reference("QUEUED-1");
+    open_payment(&fixture, transfer, Mode::Queued { is_urgent: false });
+    fixture.assert_statuses(DEBTOR, [(request.clone(), "RJCT DS02")]);
+    replace_entry(&fixture, Some(build_entry(AccountId(2))));
+    fixture.assert_statuses(DEBTOR, [(request, "AG01")]);
+}
+
+/// See `journal/bug-notice-rejected-after-a-move.md`.
+#[test]
+fn known_issue_another_notice_in_flight_is_delivered_after_its_rejection_or_its_repeat() {
+    let text = PAIN013.replace("BKAAZZ00", "SAVEZZ00").replace("BKABZZ00", "BKAAZZ00");
+    for (after, expected, delivery_count) in [(None, "CNOR", 1), (Some(AccountId(2)), "ACTC", 2)] {
+        let fixture = Fixture::new(Uetr);
+        replace_entry(&fixture, Some(build_entry(CREDITOR)));
+        let configuration = fixture.access_chain(|chain| chain.get_configuration());
+        let routing = Routing::new(&configuration, START_TIME_MS);
+        let original = PreparedMessage::new(routing, DEBTOR, &text.clone().into());
+        replace_entry(&fixture, after.map(build_entry));
+        // The original has passed its look-ups before the repeat arrives.
+        let payload = original.iter_payloads().next().unwrap().clone();
+        let id = original.derive_ids(None).into_iter().next().unwrap();
+        fixture.assert_statuses(DEBTOR, [(text.clone(), expected)]);
+        submit_transfer(&fixture, DEBTOR, Transfer::new_notice(id, CREDITOR, payload));
+        assert_eq!(fixture.list_outcomes(DEBTOR), vec![Outcome::Delivered; delivery_count]);
     }
 }
 
