@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::{
     PACS008, UETR,
-    examples::{CAMT056, PACS028, replace_element},
+    examples::{CAMT056, PACS004, PACS028, replace_element},
     files::read_file,
     process::{Response, TestConnector},
     support::{TestCluster, wait_until},
@@ -149,6 +149,33 @@ fn a_submit_token_cancels_no_payment_by_its_location() {
         connector.post_body("/v1/messages", json!({ "xml": message })).expect_json(403);
     }
     cluster.run_as(0, "lookup Q").expect_exit(4);
+}
+
+#[test]
+fn a_submit_token_returns_no_payment_by_its_location() {
+    let cluster = TestCluster::start();
+    let mut connector = TestConnector::start(&cluster, 1, "--scoped-token-file submit=submit");
+    let payment = "transfer --to 1 --amount 100 --currency EUR --id S --json";
+    let entry = cluster.run_as(0, payment).expect_json(0);
+    let location =
+        format!("<OrgnlClrSysRef>{}-{}</OrgnlClrSysRef>", entry["height"], entry["position"]);
+    let message = ["OrgnlGrpInf", "OrgnlEndToEndId"]
+        .into_iter()
+        .fold(replace_element(PACS004, "OrgnlUETR", &location), |text, name| {
+            replace_element(&text, name, "")
+        })
+        .replace(r#"<OrgnlIntrBkSttlmAmt Ccy="EUR">125.50</OrgnlIntrBkSttlmAmt>"#, "")
+        .replace("120.00", "1.00");
+    assert!(connector.post_body("/v1/iso20022", &message).expect_text(200).contains("ACSC"));
+
+    connector.authorization = format!("Bearer {}", read_file(&cluster, "submit").trim());
+    assert!(connector.post_body("/v1/iso20022", &message).expect_text(200).contains("ACSC"));
+    let new_return = message.replace("RETURN-1", "RETURN-2");
+    connector.post_body("/v1/iso20022", &new_return).expect_json(403);
+    connector.post_body("/v1/messages", json!({ "xml": new_return })).expect_json(403);
+    let references = format!("<OrgnlTxId>S</OrgnlTxId>{location}");
+    let referenced = new_return.replace(&location, &references);
+    assert!(connector.post_body("/v1/iso20022", referenced).expect_text(200).contains("ACSC"));
 }
 
 /// See `journal/bug-submit-token-lists-payments.md`.

@@ -289,9 +289,8 @@ async fn settle_message(
         };
         let submission = submission.with_refusal(message.is_single_payment());
         submission.confirm_message((configuration, &mut message), &body, prepare).await;
-        if message.selects_only_by_location()
-            && !record.has_scope(Scope::Read)
-            && !Box::pin(message.is_repeated_notice(&submission)).await
+        if !record.has_scope(Scope::Read)
+            && Box::pin(message.selects_only_by_location(&submission)).await
         {
             let detail = "naming a payment only by its ClrSysRef needs the scope read; state its \
                           OrgnlUETR, OrgnlTxId or OrgnlEndToEndId too";

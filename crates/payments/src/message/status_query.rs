@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use futures_util::future::join_all;
 use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
-    BankReferences, Reason, Rejection, Routing, StatusQuery,
+    BankReferences, OriginalPayment, Reason, Rejection, Routing, StatusQuery,
     camt053::Booking,
     pacs002::{Inquiry, Status, TransactionStatus},
 };
@@ -36,19 +37,25 @@ pub(super) struct PreparedQuery {
 }
 
 impl PreparedMessage {
-    /// Returns whether a status request, an answer or a notice names a payment by nothing but its location. Anybody
-    /// can guess one, so the message would disclose or change a payment that the caller does not know.
-    pub fn selects_only_by_location(&self) -> bool {
-        let subjects = self.queries.iter().map(|item| &item.query.subject);
-        let subjects = subjects.chain(self.answers.iter().map(|item| &item.answer.subject));
-        let mut subjects = subjects.chain(self.notice.iter().flat_map(|x| x.iter_subjects()));
-        subjects.any(|x| x.location.is_some() && x.references.iter_ids().next().is_none())
-    }
-
-    /// Returns whether this is a notice that has a certified entry with the same content.
-    pub async fn is_repeated_notice(&self, ledger: &impl Ledger) -> bool {
-        let Some(notice) = &self.notice else { return false };
-        notice.has_own_entry(ledger).await
+    /// Returns whether the message names a payment by nothing but its location. Anybody can guess one, so the message
+    /// would disclose or change a payment that the caller does not know. A repeat of a notice or a return does not count.
+    pub async fn selects_only_by_location(&self, ledger: &impl Ledger) -> bool {
+        let has_only_location =
+            |x: &OriginalPayment| x.location.is_some() && x.references.iter_ids().next().is_none();
+        if let Some(notice) = &self.notice {
+            return notice.iter_subjects().any(has_only_location)
+                && !Box::pin(notice.has_own_entry(ledger)).await;
+        }
+        // A return selects no original if it is refused or resolved, or if its id has an entry.
+        let lookups = (self.iter_valid_transactions())
+            .filter(|x| {
+                !x.is_resolution && x.transaction.get_original().is_some_and(has_only_location)
+            })
+            .map(|x| ledger.has_entry(x.transaction.derive_return_id()));
+        let used_flags = join_all(Vec::from_iter(lookups)).await;
+        used_flags.into_iter().any(|is_used| is_used != Ok(true))
+            || self.queries.iter().any(|item| has_only_location(&item.query.subject))
+            || self.answers.iter().any(|item| has_only_location(&item.answer.subject))
     }
 }
 
