@@ -367,6 +367,28 @@ fn no_prefix_of_a_file_has_a_payment_that_the_file_lacks() {
 }
 
 #[test]
+fn a_tombstone_makes_a_last_row_ambiguous_only_if_it_names_another_bank() {
+    for (identifier, is_accepted) in
+        [("BKADZZ00", true), ("BKADZZ00123", true), ("BKADZZ00-OTHER", false)]
+    {
+        let tombstone = pelham_types::DirectoryEntry {
+            identifier: identifier.into(),
+            name: String::new(),
+            member: AccountId(2),
+            first_date: u32::MAX,
+            last_date: Some(0),
+            payment_limits: Vec::new(),
+        };
+        let mut configuration = CONFIGURATION.clone();
+        configuration.directory =
+            borsh::from_slice(&borsh::to_vec(&vec![tombstone]).unwrap()).unwrap();
+        let options = CheckOptions::new((&configuration).into(), AccountId(0));
+        let file = Cursor::new(b"id,amount,currency,creditor\nA-1,5,EUR,BKADZZ00".to_vec());
+        assert_eq!(PaymentFile::check(file, &options).is_ok(), is_accepted, "{identifier}");
+    }
+}
+
+#[test]
 fn a_last_row_without_a_line_end_is_refused_only_if_it_may_be_truncated() {
     let amount_header = "id,creditor,currency,amount\n";
     for (text, is_accepted) in [

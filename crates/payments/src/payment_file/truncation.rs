@@ -1,8 +1,8 @@
 //! Refuses a last row without a line end, if it may be the prefix of a row with other values.
 
 use pelham_types::{
-    AccountId, Configuration, Currency,
-    input::{DecimalMark, detect_decimal_mark},
+    AccountId, Configuration, Currency, DirectoryEntry,
+    input::{DecimalMark, detect_decimal_mark, parse_member},
 };
 
 use super::{
@@ -70,8 +70,11 @@ fn is_complete_member(text: &str, member: AccountId, configuration: &Configurati
     let has_prefix = |name: &String| {
         name.get(..text.len()).is_some_and(|start| start.eq_ignore_ascii_case(text))
     };
+    let is_other_bank = |entry: &DirectoryEntry| {
+        !entry.is_tombstone() || parse_member(configuration, &entry.identifier).ok() != Some(member)
+    };
     let mut entries = configuration.directory.get_entries().iter();
-    !entries.any(|entry| has_prefix(&entry.identifier))
+    !entries.any(|entry| has_prefix(&entry.identifier) && is_other_bank(entry))
         && !configuration.iter_accounts().filter(|(id, _)| *id != member).any(|(id, account)| {
             let indexes = [id.to_string(), format!("index:{id}")];
             account.iter_bics().chain(account.iter_clearing_ids()).chain(&indexes).any(has_prefix)
