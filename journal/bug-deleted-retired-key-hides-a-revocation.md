@@ -8,4 +8,6 @@
 
 **Fix.** A retired key that cannot sign counts as refused. The key in use and a pending one stay undecided, because either may be the current key in a token that recovers.
 
+It caused [a false revocation during a token outage](bug-token-outage-reported-as-revocation.md).
+
 **Test.** `revocation_is_detected_after_a_retired_key_is_deleted`.

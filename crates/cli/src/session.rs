@@ -368,10 +368,10 @@ async fn select_available_key(mut keys: ClientKeys) -> Result<ClientKeys, TokenE
     let Err(error) = Signer::new(keys.get_current()).check_availability().await else {
         return Ok(keys);
     };
-    for key in keys.get_pending().to_vec().into_iter().rev() {
+    for (index, key) in keys.get_pending().to_vec().into_iter().enumerate().rev() {
         if Signer::new(&key).check_availability().await.is_ok() {
             print_note(format_args!("note: trying the key {}: {error}", key.get_public_key()));
-            keys.rotate(key);
+            keys.swap_pending(index);
             return Ok(keys);
         }
     }

@@ -80,6 +80,11 @@ impl ClientKeys {
         }
     }
 
+    /// Exchanges the current key with the pending one at `index`. Neither is retired, because the ledger may list either.
+    pub fn swap_pending(&mut self, index: usize) {
+        std::mem::swap(&mut self.current, &mut self.pending[index]);
+    }
+
     /// Makes `new_key`, which may be a known one, the current key, and keeps all others.
     pub fn rotate(&mut self, new_key: impl Into<ClientKey>) {
         self.retired.push(std::mem::replace(&mut self.current, new_key.into()));

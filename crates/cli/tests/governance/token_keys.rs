@@ -273,6 +273,17 @@ fn revocation_is_detected_after_a_retired_key_is_deleted() {
 
 #[test]
 #[ignore = "needs softhsm2-util"]
+fn token_outage_is_no_revocation_beside_an_uninstalled_key() {
+    let mut test = TestCluster::start();
+    let option = create_token(&mut test);
+    test.run_as(0, &format!("key rotate {option}")).expect_exit(0);
+    test.run_as(0, "key generate --signing-key file").expect_exit(0);
+    remove_token(&test);
+    test.run_as(0, "balance --timeout 8").expect_exit(3);
+}
+
+#[test]
+#[ignore = "needs softhsm2-util"]
 fn command_finalizes_its_library() {
     let mut test = TestCluster::create();
     let option = create_token(&mut test);
