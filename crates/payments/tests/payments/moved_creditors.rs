@@ -230,3 +230,31 @@ fn a_leg_stays_a_repeat_if_another_legs_creditor_branch_leaves_its_head_office()
     let results = fixture.run_session(DEBTOR, async |session| own_legs.settle_legs(session).await);
     assert!(matches!(results[..], [TransferResult::Certified(_)]), "{results:?}");
 }
+
+/// See `journal/bug-link-after-a-branch-gets-an-entry.md`.
+#[test]
+fn known_issue_a_creditor_corrected_to_its_branch_at_another_member_counts_as_a_repeat() {
+    const BRANCH: &str = "BKABZZ00123";
+    let fixture = Fixture::new(Uetr);
+    let entry = DirectoryEntry {
+        identifier: BRANCH.into(),
+        name: String::new(),
+        member: AccountId(2),
+        first_date: 0,
+        last_date: None,
+        payment_limits: Vec::new(),
+    };
+    let operation = Operation::ChangeDirectory { added: vec![entry], removed: Vec::new() };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+    let mut legs = [DEBTOR, OTHER_DEBTOR].map(|debtor| (debtor, Transfer::new(CREDITOR, EUR, 7)));
+    for member in [OTHER_DEBTOR, DEBTOR] {
+        submit_legs(&fixture, member, &legs);
+    }
+    (legs[1].1.creditor, legs[1].1.has_indirect_creditor) = (AccountId(2), true);
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let document = LinkDocument::new(legs.to_vec(), None).unwrap();
+    let document = document.with_creditor_names(&configuration, ["BKABZZ00", BRANCH]);
+    let own_legs = document.into_own_legs(DEBTOR).unwrap();
+    let results = fixture.run_session(DEBTOR, async |session| own_legs.settle_legs(session).await);
+    assert!(matches!(results[..], [TransferResult::Certified(_)]), "{results:?}");
+}
