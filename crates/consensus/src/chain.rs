@@ -148,7 +148,7 @@ impl Chain {
 
     /// Removes from `candidates`, which are ascending, the batches that `tip` and its known
     /// undelivered ancestors include.
-    pub(crate) fn remove_included(&self, mut tip: BlockId, candidates: &mut Vec<BatchId>) {
+    pub fn remove_included(&self, mut tip: BlockId, candidates: &mut Vec<BatchId>) {
         for _ in 0..BATCH_WINDOW_ROUNDS {
             let Some(block) = self.bodies.get(&tip).map(Body::get_block) else { return };
             if candidates.is_empty() {

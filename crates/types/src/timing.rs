@@ -60,6 +60,9 @@ pub struct TimingPolicy {
     pub max_extension_us: u64,
     /// The longest time that ACKs, READYs and header shares wait for a consensus step.
     pub flush_interval_us: u64,
+    /// The same for ACKs that missed the vote of a round without spare voters. Where a tick exceeds
+    /// the round trip, CPU time limits the rounds, and these ACKs get no earlier frame.
+    pub late_ack_interval_us: u64,
     /// How long a batch waits for others to share its verification and its fsync.
     pub batch_sync_delay_us: u64,
     /// The same while no batch has bundles. Each fsync pads the log, so an idle round has one.
@@ -110,7 +113,7 @@ impl TimingPolicy {
     pub fn new(timing: Timing) -> Self {
         let (tick_us, round_trip_us) = (timing.tick_ms * 1000, timing.round_trip_ms * 1000);
         let step_us = tick_us + round_trip_us / 2;
-        let ack_delay_us = 5 * step_us / 2;
+        let (ack_delay_us, flush_interval_us) = (5 * step_us / 2, 5 * step_us);
         Self {
             tick_us,
             round_trip_us,
@@ -124,7 +127,8 @@ impl TimingPolicy {
             clock_interval_us: 500_000,
             // One step brings the last validator into the round, and one carries its answer.
             max_extension_us: 2 * MAX_STEP_US,
-            flush_interval_us: 5 * step_us,
+            flush_interval_us,
+            late_ack_interval_us: if tick_us > round_trip_us { flush_interval_us } else { step_us },
             batch_sync_delay_us: tick_us / 8,
             idle_sync_delay_us: 3 * step_us,
             silence_us: 2 * step_us,

@@ -175,15 +175,16 @@ impl Pace {
         self.flushed_at_us = now_us;
     }
 
-    /// A validator that `is_asking` in its restart check takes no step that could carry its answers.
-    pub fn get_next_flush_us(&self, is_asking: bool) -> u64 {
-        let interval_us =
-            if is_asking { self.timing.tick_us } else { self.timing.flush_interval_us };
+    pub fn get_next_flush_us(&self, interval_us: u64) -> u64 {
         (self.flushed_at_us + interval_us).max(self.epoch.rejoin_end_us)
     }
 
-    pub fn list_timers_us(&self, is_asking: bool) -> [u64; 3] {
-        [self.get_next_step_us(), self.epoch.rejoin_end_us, self.get_next_flush_us(is_asking)]
+    pub fn list_timers_us(&self, flush_interval_us: u64) -> [u64; 3] {
+        [
+            self.get_next_step_us(),
+            self.epoch.rejoin_end_us,
+            self.get_next_flush_us(flush_interval_us),
+        ]
     }
 }
 

@@ -82,7 +82,14 @@ impl Peers {
         self.list_voters(round.saturating_sub(RECENT_VOTE_ROUNDS))
     }
 
-    /// Returns those of them that are unresponsive, or have missed a step of the last few rounds. One
+    /// Returns whether over k / 2 of them are reachable only for moments. Each frame brings those a
+    /// repeat, which takes from the time in which they can vote.
+    pub fn has_intermittent_voters(&self, round: Round) -> bool {
+        let voters = self.list_recent_voters(round).intersect(&self.links.intermittent);
+        2 * voters.len() > self.bounds.silenced_count
+    }
+
+    /// Returns the recent voters that are unresponsive, or have missed a step of the last few rounds. One
     /// that is reachable only for moments could not read f + 1 messages, and gets summaries instead.
     pub fn list_laggards(&self, round: Round) -> MemberSet {
         let is_lagging = |peer: &ValidatorIndex| {

@@ -20,9 +20,18 @@ impl Validator {
         self.peers.list_laggards(self.pace.get_voted_round())
     }
 
-    /// Returns the earlier READYs that laggards need to vote for this round's proposals.
+    /// Returns the earlier READYs that laggards need to vote for this round's proposals. Those omit
+    /// the batches of their ancestors.
     pub(super) fn repeat_readies(&self) -> Vec<(ValidatorIndex, AvailabilityMessage)> {
-        self.availability.repeat_readies(self.list_laggards())
+        let laggards = self.list_laggards();
+        if laggards.is_empty() {
+            return Vec::new();
+        }
+        let mut ids = self.availability.list_recent_readies();
+        self.consensus
+            .get_chain()
+            .remove_included(self.consensus.get_notarization().block, &mut ids);
+        self.availability.repeat_readies(&ids, laggards)
     }
 
     /// Sends the `header` that this validator has computed, if its block still awaits a notarization.

@@ -1,7 +1,7 @@
 //! Sends summaries to the peers whose votes or header shares are overdue.
 //!
 //! One summary lets a validator that has missed everything enter the round, vote and sign. The
-//! recipients follow from the tallies, so they need no link state and keep up with any attacker.
+//! recipients follow from the tallies, so they keep up with any attacker.
 
 use pelham_types::{
     MemberSet,
@@ -17,6 +17,9 @@ use crate::outbox::Outbox;
 const SENDER_DIVISOR: u32 = 3;
 /// The recipients of one sender in each interval. All but one are recent voters, if any is awaited.
 const RECIPIENT_COUNT: usize = 4;
+/// A peer that has proposed in the round, and whose link is not intermittent, is probably only slow.
+/// It gets the summaries of this many senders in q, because those of all would double its input.
+const ACTIVE_PEER_SENDER_COUNT: usize = 5;
 /// The interval is at least this fraction of the time since the step, so a long stall costs little.
 const BACKOFF_DIVISOR: u64 = 32;
 
@@ -48,7 +51,9 @@ impl Validator {
             .subtract(&preferred)
             .iter()
             .choose_multiple(rng, RECIPIENT_COUNT - preferred.len());
-        preferred.unite(&MemberSet::from_iter(others))
+        let recipients = preferred.unite(&MemberSet::from_iter(others));
+        let active = self.consensus.get_proposers().subtract(&self.peers.links.intermittent);
+        sample_active_peers(recipients, active, self.network.bounds.quorum, rng)
     }
 
     /// Sends the summary that is due. The mesh adds the own votes and shares that its recipient lacks.
@@ -79,5 +84,44 @@ impl Validator {
             header.and_then(|(header, _)| self.certifier.build_partial_certificate(header));
         let messages = votes.map(Message::Consensus).chain(header_partial_certificate);
         outbox.push_shared(recipients, messages.collect());
+    }
+}
+
+/// Returns `recipients`, with each of `active` kept in [`ACTIVE_PEER_SENDER_COUNT`] of `quorum` calls.
+fn sample_active_peers(
+    recipients: MemberSet,
+    active: MemberSet,
+    quorum: usize,
+    rng: &mut impl Rng,
+) -> MemberSet {
+    let is_kept = |peer: &_| {
+        !active.contains(*peer) || rng.random_range(0..quorum) < ACTIVE_PEER_SENDER_COUNT
+    };
+    recipients.iter().filter(is_kept).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::ValidatorIndex;
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha12Rng;
+
+    use super::*;
+
+    #[test]
+    fn active_peer_gets_about_five_summaries_in_each_interval_whatever_the_quorum() {
+        let (recipients, active) =
+            (ValidatorIndex::iter_first(2).collect(), ValidatorIndex::iter_first(1).collect());
+        let rng = &mut ChaCha12Rng::seed_from_u64(0);
+        for (quorum, expected_range) in [(4, 400..=400), (16, 430..=570), (77, 430..=570)] {
+            let mut counts = [0; 2];
+            for _ in 0..100 * quorum {
+                for peer in sample_active_peers(recipients, active, quorum, rng).iter() {
+                    counts[usize::from(peer)] += 1;
+                }
+            }
+            assert!(expected_range.contains(&counts[0]), "{counts:?} with a quorum of {quorum}");
+            assert_eq!(counts[1], 100 * quorum);
+        }
     }
 }

@@ -6,7 +6,7 @@ use pelham_availability::Availability;
 use pelham_mesh::Priority;
 use pelham_storage::{Access, FileSystem};
 use pelham_types::{
-    BatchId, Bundle, EncodedBundle, ValidatorIndex,
+    BatchId, Bundle, EncodedBundle, Timing, TimingPolicy, ValidatorIndex,
     frame::{AvailabilityMessage, ConsensusMessage, Message, Topic},
 };
 use pelham_validator::{BundleInbox, Input, Links, Node, Phase};
@@ -37,7 +37,11 @@ impl Scenario {
     }
 
     fn receive_proposals(&mut self) {
-        for peer in 1..6 {
+        self.receive_proposals_from(1..6);
+    }
+
+    fn receive_proposals_from(&mut self, peers: std::ops::Range<u16>) {
+        for peer in peers {
             let mut other = Self::create_signing(ValidatorIndex(peer));
             let messages = other.poll_for_ms(100).into_iter();
             for message in messages.filter(|message| matches!(message, Message::Consensus(_))) {
@@ -111,6 +115,22 @@ fn pending_batch_sync_delays_the_ack_but_not_the_vote() {
     assert!(messages.iter().any(is_vote) && !messages.iter().any(is_ack));
     scenario.run_log_jobs();
     assert!(scenario.poll_for_ms(200).iter().any(is_ack));
+}
+
+#[test]
+fn ack_that_misses_the_vote_waits_one_step_only_without_spare_voters_and_over_long_links() {
+    for (round_trip_ms, proposer_count, expected_ack_count) in [(30, 3, 1), (30, 5, 0), (1, 3, 0)] {
+        let mut scenario = Scenario::create_with_round_trip(ValidatorIndex(0), round_trip_ms);
+        scenario.poll_for_ms(3000);
+        scenario.receive_batch();
+        scenario.poll_for_ms(100);
+        scenario.receive_proposals_from(1..proposer_count + 1);
+        assert!((0..100).any(|_| scenario.poll_messages().iter().any(is_vote)));
+        scenario.run_log_jobs();
+        let step_us = TimingPolicy::new(Timing::from_round_trip(round_trip_ms)).step_us;
+        let ack_count = scenario.poll_for_ms(step_us / 1000).into_iter().filter(is_ack).count();
+        assert_eq!(ack_count, expected_ack_count, "{proposer_count} proposers, {round_trip_ms} ms");
+    }
 }
 
 #[test]

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use pelham_execution::Store;
 use pelham_faultfs::MemoryFileSystem;
 use pelham_types::{
-    BlockId, FaultBounds, Network, Notarization, Statement, ValidatorCryptography, ValidatorIndex,
-    ValidatorKeys,
+    BlockId, FaultBounds, Network, Notarization, Statement, Timing, ValidatorCryptography,
+    ValidatorIndex, ValidatorKeys,
     development::DevelopmentNetwork,
     frame::{ConsensusMessage, Message, RestartAnswer},
 };
@@ -58,12 +58,19 @@ fn create_setup(
 impl Scenario {
     /// Returns validator `index`, which has passed its restart check.
     fn create_signing(index: ValidatorIndex) -> Self {
+        Self::create_with_round_trip(index, 1)
+    }
+
+    /// Like [`Self::create_signing`], with the timeouts for `round_trip_ms`.
+    fn create_with_round_trip(index: ValidatorIndex, round_trip_ms: u64) -> Self {
         let bounds = FaultBounds::from_validator_count(6).unwrap();
         let dealt = DevelopmentNetwork::generate(bounds, &mut ChaCha12Rng::seed_from_u64(3));
         let network = Arc::new(Network::new(dealt.genesis.clone()).unwrap());
         let disk = MemoryFileSystem::new(0);
         create_first_log(disk.clone(), network.id, index).unwrap();
         let setup = create_setup(&network, &dealt.validator_keys[usize::from(index)], disk.clone());
+        let settings = Settings::from_timing(Timing::from_round_trip(round_trip_ms));
+        let setup = ValidatorSetup { settings, ..setup };
         let mirror = setup.mirror.clone();
         let (validator, ..) = Validator::open(setup).unwrap();
         let now = Now { monotonic_us: 0, unix_ms: 0 };
