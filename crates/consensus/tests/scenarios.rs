@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use pelham_types::{
     BATCH_WINDOW_ROUNDS, BatchId, BatchName, BlockId, Cryptography, Digest, FullBlock, MAX_STEP_US,
-    Proposal, ValidatorIndex,
+    Proposal, TimingPolicy, ValidatorIndex,
     frame::{ConsensusMessage, PartialCertificate},
 };
 use support::{Scenario, Sent, TIMEOUTS};
@@ -52,6 +52,19 @@ fn first_vote_waits_for_the_grace_period_after_n_minus_f_proposals() {
     let lowest = scenario.receive_proposals(1..2);
     assert_eq!(scenario.take_step(TIMEOUTS.grace_us - 1).votes, []);
     assert_eq!(scenario.take_step(1).votes, lowest);
+}
+
+#[test]
+fn collection_ends_half_a_gap_after_n_minus_k_proposals_but_not_within_a_round_trip() {
+    for (arrival_us, expected_us) in [(0, 12_000), (13_000, 13_500)] {
+        let mut scenario = Scenario::new();
+        scenario.restart_with_timing(TimingPolicy { grace_us: 50_000, ..*TIMEOUTS });
+        scenario.take_step(0);
+        scenario.now_us = arrival_us;
+        let proposals = scenario.receive_proposals(0..4);
+        assert_eq!(scenario.take_step(expected_us - arrival_us - 1).votes, []);
+        assert_eq!(scenario.take_step(1).votes, proposals[..1]);
+    }
 }
 
 #[test]

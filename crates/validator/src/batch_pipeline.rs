@@ -14,6 +14,8 @@ use crate::{
 /// Bundles are verified before their sync is due once this many wait, which keeps each
 /// verification short while each signature check still covers many bundles.
 const EAGER_VERIFICATION_BUNDLES: usize = 256;
+/// Divides the sync delay where the links, and not the CPU, limit the rounds, and a vote waits for it.
+const URGENT_SYNC_DIVISOR: u64 = 8;
 /// A batch waits for up to two syncs, which must fit well within its inclusion window.
 const MAX_SYNC_ROUNDS: u64 = 4;
 
@@ -44,6 +46,8 @@ pub(crate) struct PipelineContext<'a> {
     pub round: Round,
     /// No step is expected before this time, which may have passed.
     pub next_step_us: u64,
+    /// Whether the first vote may wait for the sync, which it does only in rounds with spare voters.
+    pub has_spare_voters: bool,
     pub availability: &'a mut Availability,
     pub fetcher: &'a mut Fetcher,
     pub execution: &'a ExecutionQueue,
@@ -160,7 +164,10 @@ impl BatchPipeline {
         if !context.availability.has_unsettled_bundles() {
             return waiting_since_us + self.timing.idle_sync_delay_us;
         }
-        let delay_us = self.timing.batch_sync_delay_us;
+        let is_urgent =
+            context.has_spare_voters && self.timing.tick_us <= self.timing.round_trip_us;
+        let delay_us =
+            self.timing.batch_sync_delay_us / if is_urgent { URGENT_SYNC_DIVISOR } else { 1 };
         let latest_start_us = context.next_step_us.saturating_sub(self.peak_latency_us + delay_us);
         latest_start_us.max(waiting_since_us + delay_us)
     }

@@ -73,7 +73,7 @@ impl Scenario {
             signers[usize::from(peer)].create_ticket(1).0.tag.get_rank()
         });
         let own_index = peers.remove(own_rank);
-        let mut consensus = create_consensus(&network, own_index, &signers);
+        let mut consensus = create_consensus(&network, own_index, &signers, *TIMEOUTS);
         consensus.start_signing(1);
         let (batches, log) = Default::default();
         Self {
@@ -94,9 +94,15 @@ impl Scenario {
 
     /// Replaces the validator with one that has only the log, and signs from `first_round`.
     pub fn restart(&mut self, first_round: Round) {
-        self.consensus = create_consensus(&self.network, self.own_index, &self.signers);
+        self.consensus = create_consensus(&self.network, self.own_index, &self.signers, *TIMEOUTS);
         self.log.iter().for_each(|record| self.consensus.restore_record(record.clone()));
         self.consensus.start_signing(first_round);
+    }
+
+    /// Replaces the validator with a new one that has `timing`.
+    pub fn restart_with_timing(&mut self, timing: TimingPolicy) {
+        self.consensus = create_consensus(&self.network, self.own_index, &self.signers, timing);
+        self.consensus.start_signing(1);
     }
 
     pub fn get_genesis(&self) -> Notarization {
@@ -199,13 +205,14 @@ fn create_consensus(
     network: &Arc<Network>,
     own_index: ValidatorIndex,
     signers: &[Arc<ValidatorCryptography>],
+    timing: TimingPolicy,
 ) -> Consensus {
     let genesis = Notarization::from_network_id(network.id).block;
     Consensus::new(
         network.clone(),
         own_index,
         signers[usize::from(own_index)].clone(),
-        *TIMEOUTS,
+        timing,
         genesis,
     )
 }
