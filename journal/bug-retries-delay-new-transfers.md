@@ -24,6 +24,13 @@ Its run on 120 machines decided nothing: member 1 fell 14 s behind, and on that 
 
 A review found that the first version looked ids up after 50 ms even without budget, so a member could have caused unpaid disk reads. A check of ids is now charged like a `Submit`, and skipped groups are reported as used without a look-up.
 
+**Result.** The tester's case on an idle machine of 32 cores, three alternating runs each. Other changes of the release lie between the two commits.
+
+| commit | p99 of new transfers, ms | late, of 199,957 |
+| --- | --- | --- |
+| afa333ad | 19,497; 18,792; 19,808 | 65,879; 56,543; 61,503 |
+| b15c2ffe | 301; 281; 253 | 4; 0; 0 |
+
 **Cost.** A new transfer that shares a bundle with a retry is encrypted twice, and takes one more round trip.
 
 **Tests.** `crates/gateway/tests/service/retries.rs`, and those of `RepeatQueue`.

@@ -277,3 +277,12 @@ fn payments_leave_a_reserve_of_credit_that_does_not_raise_the_rate_of_junk() {
         [&classes[..1], &classes].map(|x| count_admitted_weight(x, 100).into_iter().sum::<u32>());
     assert!(together < alone + 528, "{together} against {alone}");
 }
+
+/// See `journal/bug-rate-limit-delays-freeze.md`.
+#[test]
+#[should_panic(expected = "junk of a stolen key delayed a freeze")]
+fn known_issue_junk_with_priority_uses_up_the_reserve_of_credit() {
+    let mut limit = create_limit(120);
+    (0..6).for_each(|_| limit.charge_credit(BANK, 272.0));
+    assert!(limit.is_admitted(0, BANK, Priority), "junk of a stolen key delayed a freeze");
+}
