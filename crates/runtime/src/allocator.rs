@@ -1,4 +1,5 @@
-//! The memory allocator. See `journal/fresh-memory.md`.
+//! The memory allocator, which asks for transparent huge pages. See `journal/huge-pages.md` and
+//! `journal/fresh-memory.md`.
 
 use std::ffi::c_long;
 
@@ -34,5 +35,15 @@ mod tests {
         assert_eq!(get_delay_ms(), 1000);
         configure_allocator();
         assert_eq!(get_delay_ms(), PURGE_DELAY_MS);
+    }
+
+    /// Fails if `MI_ENABLE_LARGE_PAGES=0` from `.cargo/config.toml` has no effect.
+    #[test]
+    #[allow(unsafe_code, reason = "mimalloc's size classes have no safe interface")]
+    #[cfg(target_arch = "x86_64")]
+    fn large_blocks_have_no_size_class() {
+        // SAFETY: the call only computes a size.
+        let block_bytes = unsafe { libmimalloc_sys::mi_good_size(257 << 10) };
+        assert_eq!(block_bytes, 260 << 10);
     }
 }
