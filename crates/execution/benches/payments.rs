@@ -21,7 +21,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// As in a validator.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: pelham_allocator::CachingAllocator = pelham_allocator::CachingAllocator;
 
 const BLOCK_COUNT: u64 = 300;
 const START_MS: u64 = 1_000_000;

@@ -25,7 +25,7 @@ use rand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: pelham_allocator::CachingAllocator = pelham_allocator::CachingAllocator;
 
 const BUNDLE_COUNT: usize = 256;
 const BUNDLE_TRANSFERS: usize = 128;

@@ -13,7 +13,7 @@ const PURGE_DELAY_MS: c_long = 60_000;
 
 /// Every program that can run a validator gets this allocator.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: pelham_allocator::CachingAllocator = pelham_allocator::CachingAllocator;
 
 /// Applies [`PURGE_DELAY_MS`], unless `MIMALLOC_PURGE_DELAY` is set. Call it before starting threads.
 #[allow(unsafe_code, reason = "mimalloc's options have no safe interface")]

@@ -1,7 +1,5 @@
 //! Runs a range of seeds in parallel, prints each one that fails, and summarizes each family.
 
-mod allocator;
-
 use std::{
     cell::Cell,
     collections::BTreeMap,
@@ -20,7 +18,7 @@ use pelham_types::Timing;
 use rayon::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
+static ALLOCATOR: pelham_allocator::CachingAllocator = pelham_allocator::CachingAllocator;
 
 /// Runs Pelham's validator logic under seeded faults.
 ///

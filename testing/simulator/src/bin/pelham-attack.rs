@@ -13,7 +13,7 @@ use pelham_types::FaultBounds;
 use rayon::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: pelham_allocator::CachingAllocator = pelham_allocator::CachingAllocator;
 
 /// Finds and measures attacks within the threat model, in the simulator.
 #[derive(Parser)]
