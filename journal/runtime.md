@@ -31,7 +31,7 @@ faults are for the whole run.
 - That trimming matters as much in a process as in the microbenchmark. One run of glibc with trimming off used 2.53 cores and
   572,000 faults, beside 2.45 and 600,000 with it on.
 
-**Choice.** mimalloc with the `no_thp` feature. Against glibc it is a tie within this noise: 5% less CPU on average, and 20% more
+**Choice,** since [replaced](huge-pages.md). mimalloc with the `no_thp` feature. Against glibc it is a tie within this noise: 5% less CPU on average, and 20% more
 memory. It stays because its behavior does not depend on the host's C library. A second series with the feature itself, rather than
 the equivalent environment variable, gave 0.68 and 0.77 cores of kernel time, and was abandoned when the machine's load made
 rounds take seconds.
