@@ -289,6 +289,42 @@ fn windows_shorter_than_a_round_trip_deliver_every_needed_message() {
     }
 }
 
+/// The victim is heard all the time, so an acknowledgement reports each loss a round trip after a window.
+fn check_short_inbound_windows(periods_ms: &[u64]) {
+    for &period_ms in periods_ms {
+        let mut cluster = Cluster::start_connected(3, 1400);
+        let phase_ms = create_rng().random_range(0..250);
+        let is_delivered = |now_ms, packet: &mut Packet| {
+            packet.recipient != 2 || (now_ms + phase_ms) % period_ms < 15
+        };
+        let run_steps = |cluster: &mut Cluster, step_count| {
+            for _ in 0..step_count {
+                [0, 2].into_iter().for_each(|x| cluster.publish(x, 0, b"vote", Priority::Urgent));
+                cluster.run(20, is_delivered);
+            }
+        };
+        run_steps(&mut cluster, 150);
+        for (topic, priority) in (1..).zip([Priority::Normal, Priority::Background]) {
+            cluster.publish(0, topic, &[topic as u8; 5000], priority);
+        }
+        run_steps(&mut cluster, 3000);
+        let count = cluster.list_messages(2).iter().filter(|message| message.len() == 5000).count();
+        assert_eq!(count, 2, "a message missed every window: {period_ms}, {phase_ms} ms");
+    }
+}
+
+#[test]
+fn short_inbound_windows_deliver_every_needed_message() {
+    check_short_inbound_windows(&[125, 165]);
+}
+
+/// Some phases of these periods match the link's timers. See `journal/bug-mesh-repeats-sustain-congestion.md`.
+#[test]
+#[should_panic(expected = "a message missed every window")]
+fn known_issue_some_inbound_windows_keep_a_message_that_is_not_urgent_from_arriving() {
+    check_short_inbound_windows(&[80, 250].repeat(20));
+}
+
 #[test]
 fn link_is_intermittent_while_cut_offs_follow_each_other() {
     let mut cluster = Cluster::start_connected(3, 1400);
