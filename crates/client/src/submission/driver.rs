@@ -41,6 +41,8 @@ const MIN_SPLIT_AGE: Duration = Duration::from_secs(2);
 /// The bounds of the wait for a gateway that checks a new bundle's ids, which is half of the median latency.
 const MIN_SCREENING_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_SCREENING_TIMEOUT: Duration = Duration::from_millis(400);
+/// The further gateways that check the ids which that gateway reports as used.
+const CHECKER_COUNT: usize = 2;
 
 struct Driver {
     endpoint: Arc<Endpoint>,
@@ -246,6 +248,11 @@ impl Driver {
                 return true;
             }
             (ServerMessage::BundleRequest, _) if is_repeat => self.repeats.record_dispute(id),
+            (ServerMessage::PartlyExecuted, _)
+                if is_repeat && !self.repeats.is_asked(id, gateway) =>
+            {
+                self.repeats.record_dispute(id);
+            }
             // The request times out. The refusal says nothing about the gateway's room for bundles.
             (ServerMessage::Refused(_), _) if is_repeat => return false,
             (ServerMessage::PartlyExecuted | ServerMessage::Refused(_), Some(bundle))
@@ -286,21 +293,35 @@ impl Driver {
     /// the receipts. A standby's claim counts only as its request for the bundle, within the copy budget.
     fn handle_used_ids(&mut self, id: BundleId, gateway: ValidatorIndex, used_ids: &[TransferId]) {
         let Some(bundle) = self.bundles.get_mut(&id) else { return };
-        if self.repeats.contains(id) || used_ids.len() > Bundle::MAX_INSTRUCTIONS {
+        if used_ids.len() > Bundle::MAX_INSTRUCTIONS {
+            return;
+        }
+        let used_ids = BTreeSet::from_iter(used_ids);
+        if self.repeats.contains(id) {
+            if bundle.has_transfer_without(|id| used_ids.contains(id)) {
+                self.repeats.record_dispute(id);
+            }
             return;
         }
         bundle.claimant = Some(gateway);
         if !bundle.holders.contains(gateway) && !bundle.has_entry {
             return;
         }
-        bundle.screening_deadline = None;
-        let used_ids = BTreeSet::from_iter(used_ids);
+        let is_screened = bundle.screening_deadline.take().is_some();
         let transfers = bundle.take_transfers_without(|id| used_ids.contains(id));
         self.read_tasks.spawn(self.stale_key_handler.clone().handle_transfers(transfers));
         bundle.leave_window(self.repeats.is_overflowing());
         let (transfer_count, size_bytes) = (bundle.unanswered_count, bundle.reserved_bytes);
         if !bundle.instructions.iter().any(|x| used_ids.contains(&x.id)) {
             self.router.record_failure(gateway);
+        }
+        // A screened bundle has no standbys that could dispute the claim.
+        if is_screened && !bundle.is_answered() {
+            let (message, gateways) =
+                (bundle.build_receipts_message(true), self.router.get_responsive_gateways());
+            let (earlier, later) = gateways.split_at(id as usize % gateways.len().max(1));
+            let others = later.iter().chain(earlier).filter(|&&other| other != gateway);
+            others.take(CHECKER_COUNT).for_each(|other| self.links[other].send_await(message));
         }
         self.router.abandon_bundle(id);
         self.repeats.add_bundle(id, RepeatLoad { transfer_count, size_bytes });

@@ -312,6 +312,12 @@ impl PendingBundle {
         }
     }
 
+    /// Returns whether an unanswered transfer has no id that `is_listed`.
+    pub fn has_transfer_without(&self, is_listed: impl Fn(&TransferId) -> bool) -> bool {
+        let mut waiting = self.transfers.iter().filter(|sent| sent.caller.is_waiting());
+        waiting.any(|sent| !sent.transfer.iter_ids().any(|id| is_listed(&id)))
+    }
+
     pub fn is_requeued(&self) -> bool {
         self.transfers.iter().all(|sent| sent.caller.is_requeued)
     }

@@ -64,7 +64,7 @@ pub(super) struct RepeatLoad {
 #[derive(Default)]
 struct Repeat {
     load: RepeatLoad,
-    /// Whether a standby has found none of the ids. The bundle then goes first, because it may be new.
+    /// Whether another gateway has found that an id is unused. The bundle then goes first, because it may be new.
     is_disputed: bool,
     /// The latest request, unless it has timed out: its gateway and its deadline.
     request: Option<(ValidatorIndex, u64)>,
@@ -111,6 +111,10 @@ impl RepeatQueue {
         self.total_load.transfer_count += load.transfer_count;
         self.total_load.size_bytes += load.size_bytes;
         self.bundles.insert(id, Repeat { load, ..Repeat::default() });
+    }
+
+    pub fn is_asked(&self, id: BundleId, gateway: ValidatorIndex) -> bool {
+        self.bundles.get(&id).is_some_and(|repeat| repeat.asked_gateways.contains(gateway))
     }
 
     pub fn record_dispute(&mut self, id: BundleId) {

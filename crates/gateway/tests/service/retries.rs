@@ -192,6 +192,35 @@ async fn payments_settle_although_a_gateway_claims_that_their_ids_are_used() {
 }
 
 #[tokio::test]
+async fn payment_that_a_check_of_ids_falsely_calls_a_retry_passes_the_real_ones() {
+    let fixture = start_fixture().await;
+    let [answered, withheld] = [(); 2].map(|()| build_payment());
+    let payment = build_payment().with_payload(vec![0; 60_000]);
+    settle_original(&fixture, &withheld).await;
+    withhold_entry(&fixture, withheld.id);
+    *fixture.mutates_majority.lock() = true;
+    fixture.start_certifying();
+    // Each withheld retry has its own bundle, and together they occupy every gateway.
+    let options = ClientOptions { max_bundle_transfers: 1, ..Default::default() };
+    let client = fixture.create_client_with(DEBTOR, options);
+    // These make the client check the ids of the next 23 large bundles.
+    for _ in 0..14 {
+        assert_settled(client.try_submit(answered.clone()).unwrap()).await;
+    }
+    let _flood = exhaust_retry_budget(&fixture).await;
+    let bundle_count = client.get_statistics().bundle_count;
+    let _pending = submit_together(&client, &vec![withheld; 20]);
+    wait_until(|| client.get_statistics().bundle_count >= bundle_count + 20).await;
+    let (has_lied, id) = (AtomicBool::new(false), payment.id);
+    fixture.set_mutation(move |message| {
+        if matches!(message, ServerMessage::PartlyExecuted) && !has_lied.swap(true, SeqCst) {
+            *message = ServerMessage::UsedIds(vec![id]);
+        }
+    });
+    assert_settled(client.try_submit(payment).unwrap()).await;
+}
+
+#[tokio::test]
 async fn freeze_passes_payments_that_fill_the_window_or_the_memory() {
     for max_pending_bytes in [0, 256 << 20] {
         let fixture = start_fixture().await;
