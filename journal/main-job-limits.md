@@ -1,7 +1,7 @@
 # Why the main job misses its promises on one machine
 
 **The target, all five promises from `pelham-bench main-job` on 32 cores, is missed.** The disk and the cores each rule it out alone.
-All runs are from virtual machines of 32 EPYC cores without AVX-512, with `--drain-timeout 8`.
+All runs are from virtual machines of 32 EPYC cores without AVX-512, with `--drain-timeout 8` until [the final runs](#the-final-runs). That leaves transfers unanswered, so most of those p99s are lower bounds.
 
 ## The limit of the disk
 
@@ -65,6 +65,17 @@ Nor had one of 120 separate machines under attack, without LTO. Its frame thread
 | page faults, and the rest | 6 |
 
 A profile of 60 validators at 7,000/s had 10% in decoding and reading chunks for routine repair. That was a false lead: from 64 validators on one machine repair is [staggered](staggered-repair.md), and it slows with the square of the load.
+
+## The final runs
+
+`pelham-bench main-job` without options, alternately. Every run answered every transfer, and broke the promises of latency and throughput. The ranges overlap.
+
+| commit | honest p99 s | worst 5 s, per s | host CPU time, s |
+| --- | --- | --- | --- |
+| afa333ad | 21.6; 21.8; 18.4 | 4,306; 1,868; 4,702 | 1,801 (cold); 1,243; 1,264 |
+| dbcab1c7 | 23.9; 20.4; 15.3 | 3,093; 4,802; 3,539 | 1,103; 1,164; 1,120 |
+
+[The manual](../docs/internals/performance-one-machine.md) compares dbcab1c7 with 0.7.0 and with the baseline 87b7fee. The baseline's first timed run lost a fifth of the machine to the host, left a quarter of its transfers unanswered, and reported 14 violations. Their text was not kept.
 
 ## pacs.008 on separate machines
 
