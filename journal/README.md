@@ -27,6 +27,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [What a straggler waits for](stragglers.md)
 - [The shape of the validator's core](core-state-machine.md)
 - [When a validator votes for someone else's choice](adoption-threshold.md) *In part superseded by [ledger-time](ledger-time.md).*
 - [Model checking the voting rule](model-check.md)
@@ -189,6 +190,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [Where the slowest bundles wait](near-gateways.md)
 - [One limit, one queue and standby gateways](five-rules.md)
 - [Admitting batches when 33 authors flood](admission.md)
 - [Sharing capacity among debtors](debtor-admission.md)
@@ -224,6 +226,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [Where a two-phase payment waits between its commits](two-phase-waits.md)
 - [Monotonic and fresh reads](read-freshness.md)
 - [Replaced validators and a tight committee](tight-committee-reads.md)
 - [Payload delivery](payload-delivery.md)
@@ -272,6 +275,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [A removed directory entry leaves a tombstone](directory-tombstones.md)
 - [Instruction kinds and atomic groups](instruction-kinds.md)
 - [The rule version is ledger state](rule-version.md)
 - [Open payments and derived entries](open-payments.md)
@@ -738,6 +742,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key runs**
 
+- [Runs on 120 machines during the work on 0.8.0](cluster-runs-0.8.0.md)
 - [The baseline](baseline.md)
 - [Runs on 120 machines during the work on 0.7.0](cluster-runs-0.7.0.md)
 - [The ceilings between 100,000 and 600,000 transfers/s](throughput-ceilings.md)
@@ -773,6 +778,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A restarted observer refused account reads until the next block](bug-account-read-after-a-restart.md)
 - [A killed observer refuses account reads until it reaches a validator](bug-account-read-after-an-observer-crash.md)
 - [A repeat's added `TxId` stayed unused](bug-added-reference-unused.md)
+- [An answer by `DbtrAgt` made a look-up for each member](bug-answer-searches-each-member.md)
 - [An answer got the status of another payment](bug-answer-selects-another-payment.md)
 - [An approval outlived a time reset](bug-approval-outlives-time-reset.md)
 - [An open payment needs its archived first entry](bug-archived-first-entry.md)
@@ -782,14 +788,19 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A booked camt.050 got RJCT when it was sent again](bug-booked-camt050-rejected.md)
 - [Validators that started with wrong clocks moved or stopped ledger time](bug-boot-with-wrong-clocks.md)
 - [A lost archive object was never restored while its blocks were cached](bug-cached-archive-object.md)
+- [Cancelled requests closed their HTTP/2 connection](bug-cancelled-requests-close-http2.md)
 - [Expired and revoked client certificates kept paying](bug-certificates-outlive-their-end.md)
 - [A payment that was submitted in time was certified long after its deadline](bug-certified-after-deadline.md)
 - [A changed link document gets the result of the earlier link](bug-changed-link-gets-the-earlier-result.md)
 - [`submit --check` counted reserved funds](bug-check-counts-reserved-funds.md)
+- [A `submit` token cancelled by location after closing its notice's id](bug-closed-notice-id-cancels-by-location.md)
 - [A validator counted as complete while it reported a lost segment](bug-complete-with-a-lost-segment.md)
+- [Completions were read at a quarter of the rate of immediate payments](bug-completions-need-a-lookup-each.md)
 - [A time reset made the connector refuse valid approvals](bug-connector-approvals-after-time-reset.md)
 - [A control was superseded by an earlier one, and a paused connector undid a later one](bug-control-after-a-halt-is-superseded.md)
 - [A control's item stopped generated clients](bug-control-violates-schema.md)
+- [An interrupted `pelham control --id` applied twice](bug-control-with-an-id-applies-twice.md)
+- [Copies of late uploads prolonged a large bank's backlog](bug-copies-prolong-a-backlog.md)
 - [A pacs.002 or camt.056 with `CpyDplct` COPY took effect](bug-copy-for-information-acts.md)
 - [The key against a copy of the other type refused other payments](bug-copy-key-refuses-another-payment.md)
 - [A copy of a settled payment gets `ORIGINAL-RJCT`](bug-copy-names-a-rejected-original.md)
@@ -798,30 +809,38 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A comma in an earlier column paid that column's digits](bug-csv-shifted-amount.md)
 - [A total over two currencies, or a subtotal, was paid](bug-csv-totals.md)
 - [A request for defunding used up the outflow limit](bug-defunding-request-uses-limit.md)
+- [A deleted retired key hid the revocation of the current one](bug-deleted-retired-key-hides-a-revocation.md)
 - [A directory entry was ignored, or taken for another](bug-directory-pays-another-member.md)
 - [A disconnection dropped half of a list of answers](bug-disconnection-drops-answers.md)
+- [Copies of late pushes kept a creditor's link saturated](bug-downlink-stays-saturated.md)
+- [A corrected name in a dated directory entry closed the ids of early messages](bug-edited-entry-closes-an-id.md)
 - [An emptied token file revoked nothing](bug-emptied-token-file.md)
 - [A payment that had ended was reported as open](bug-ended-payment-reported-open.md)
 - [A test with a wrong clock read the previous command's report](bug-faketime-wrapper-in-tests.md)
 - [One fast clock lengthened every timeout](bug-fast-clock-lengthens-timeout.md)
 - [The first business day had two openings, and a document two contents](bug-first-business-day.md)
 - [A forwarded reservation got another bank's status](bug-forwarded-payment-gets-another-status.md)
+- [A gateway that slowed down gradually kept its small bank](bug-gradually-slower-gateway.md)
 - [`GrpSts` contradicted the transactions](bug-group-status.md)
 - [Answers guessed at a payload whose key is lost](bug-guesses-after-a-key-loss.md)
 - [Honest payloads were withheld, and their reservations rejected](bug-honest-payloads-withheld.md)
 - [`mode=immediate` kept the time limit of an instant payment](bug-immediate-mode-keeps-instant-deadline.md)
+- [Invalid key rotations delayed every bank's payments](bug-invalid-operations-delay-payments.md)
 - [A signing key left its token, or never entered it](bug-key-leaves-its-token.md)
 - [A large pacs.004 never gets its final answer](bug-large-return-message.md)
 - [A late leg held its funds, and an overflow held a whole currency](bug-late-leg-holds-funds.md)
 - [A link that started late carried a copy of a page from every validator](bug-late-link-carries-every-copy.md)
 - [The second of two answers in one request could win](bug-later-answer-wins.md)
 - [The library accepted `NOTPROVIDED` and `INV-1 ` as references](bug-library-accepts-placeholder-references.md)
+- [A settled link's retry got AM05 after a branch had left its head office](bug-link-after-a-branch-gets-an-entry.md)
 - [A linked message got ED05 and settled, and retries of links lost their results](bug-link-after-a-directory-change.md)
 - [One link document had several meanings](bug-link-document-meanings.md)
 - [The client made valid links fail for good](bug-link-split-by-the-client.md)
 - [A retry of a link rejected a leg that settled](bug-linked-retry-rejected.md)
 - [A wrong clock paid a participant's former member](bug-local-clock-routes-payments.md)
 - [Two checks had been loosened after failing runs](bug-loosened-checks.md)
+- [Lying standbys kept a small bank's median latency too low](bug-low-median-latency.md)
+- [Mesh repeats sustain congestion](bug-mesh-repeats-sustain-congestion.md)
 - [A resent notice was delivered again, or rejected, after an undated move](bug-notice-after-an-undated-move.md)
 - [A stream from the observer delivered nothing on a slow link](bug-observer-page-on-a-slow-link.md)
 - [An observer was ready while it lacked archived objects](bug-observer-ready-with-lost-objects.md)
@@ -831,9 +850,13 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [The open business date was refused](bug-open-business-date-refused.md)
 - [`cancel` and `accept` exited with 1 for an open payment](bug-open-payment-exit-code.md)
 - [Another camt.050 got ACSC, and was not booked](bug-other-liquidity-transfer-booked.md)
+- [A change of over 128 KiB stayed `unknown`](bug-oversized-change-stays-unknown.md)
+- [A moved bank's own `ClrSysRef` withholds its two-phase payloads](bug-own-clearing-reference-after-a-move.md)
+- [A client never returned to its own validator](bug-own-gateway-not-reconnected.md)
 - [An honest connector skipped an indirect participant's limit](bug-participant-limit-skipped.md)
 - [A control that waits in a paused connector can still undo a later one](bug-paused-connectors-reorder-controls.md)
 - [A delivered payload stated another amount](bug-payload-hides-another-amount.md)
+- [Retries of pending transfers use up the rate limit](bug-pending-retries-use-the-rate.md)
 - [A 404 of a proxy marks intact segments as lost](bug-proxy-404-marks-segments-lost.md)
 - [The queue skipped `acceptance` and suspensions](bug-queue-skips-checks.md)
 - [An acceptance waits behind a rate limit](bug-rate-limit-delays-acceptance.md)
@@ -843,13 +866,16 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A large history record made a block's payloads unreadable](bug-record-budget.md)
 - [A message got RJCT from the directory, and then settled](bug-rejected-by-directory-then-settled.md)
 - [A camt.056 got HTTP 400 after it had cancelled a payment](bug-rejected-camt056-cancels.md)
+- [A return got RJCT after an undated move, and its earlier copy settled](bug-rejected-return-settles-after-a-move.md)
 - [An `accept` that timed out told the creditor to close its own id](bug-remedy-resolves-creditors-id.md)
 - [`member remove` did not check open payments](bug-removal-check-ignores-open-payments.md)
 - [The callers of an authority's new key were refused](bug-renewed-authority-is-refused.md)
+- [Chunk repair saturates a shared link](bug-repair-saturates-a-shared-link.md)
 - [A repeated `key rotate --key` reports an applied rotation as refused](bug-repeated-rotation-to-a-generated-key.md)
 - [A self-restart reverted to revoked S3 credentials](bug-restart-reverts-s3-credentials.md)
 - [A running connector ignored a restored key file](bug-restored-key-file.md)
 - [A retried control applied again, after a later one](bug-retried-control.md)
+- [Retries delay new transfers](bug-retries-delay-new-transfers.md)
 - [A CSV file or a payment to a new member lost its outcome](bug-retry-after-directory-change.md)
 - [A retry after a move in the directory lost its outcome](bug-retry-after-directory-move.md)
 - [A return was refused after some changes of the directory](bug-return-after-a-bank-has-left.md)
@@ -862,6 +888,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [An upgrade rewrote the history of release 0.7.0](bug-rule-version-4-changed.md)
 - [A restart could keep a second proposal from being verified](bug-second-proposal-not-verified.md)
 - [Acceptances, queued payments and legs that were sent after their deadline settled](bug-settled-after-deadline.md)
+- [A pause of under 2 s reordered controls](bug-short-pause-reorders-controls.md)
 - [A snapshot with many open payments never loads over a slow link](bug-snapshot-restarts-on-slow-link.md)
 - [A stopped validator's reading moved ledger time](bug-stale-clock-reading.md)
 - [A registration changed the final status of a pacs.028](bug-status-before-registration.md)
@@ -871,10 +898,12 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A `submit` token cancels a queued payment by its location, and learns its `UETR`](bug-submit-token-cancels-by-location.md)
 - [A `submit` token listed the bank's payments](bug-submit-token-lists-payments.md)
 - [A suspended machine kept its key lease](bug-suspension-extends-key-lease.md)
+- [Any member could block the answers to a bank that has moved](bug-third-member-blocks-an-answer.md)
 - [A time reset kept a window limit used up](bug-time-reset-keeps-window-usage.md)
 - [A read timeout discarded a page that had arrived](bug-timeout-discards-arrived-page.md)
 - [`submit` waited one timeout for each open row](bug-timeout-for-each-open-row.md)
+- [A wrong PIN, an idle connector and few sessions in a PKCS#11 token](bug-token-pin-sessions-and-readiness.md)
 - [The test of a hanging token assumed a reset of the library](bug-token-test-assumes-a-reset.md)
-- [A Byzantine gateway exhausts the memory of a client](bug-understated-pushes.md)
+- [A Byzantine gateway exhausted the memory of a client](bug-understated-pushes.md)
 - [The upgrade from 0.7.0 discarded the ledger, and no version told the two programs apart](bug-upgrade-discarded-the-ledger.md)
 - [Input that waited until after a cut-over paid a bank's former member](bug-waiting-input-pays-former-member.md)
