@@ -16,3 +16,7 @@ Only these machines have steal time, tunnels and no spare voter.
 ## Third cluster
 
 **Question.** Which of the prototypes that the traces led to shorten a round or a transfer? How much of the latency under attack remains if no honest machine is starved?
+
+## Fourth cluster
+
+**Question.** What are the figures of the merged changes, three times each and beside afa333ad? Do they hold for other periods of the attacker and other strategies? Is the leak test at chance over 2,000 rounds, and is any transfer late in five minutes?
