@@ -27,6 +27,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [Starved voters, and the waits of a round](starved-voters.md)
 - [What a straggler waits for](stragglers.md)
 - [The shape of the validator's core](core-state-machine.md)
 - [When a validator votes for someone else's choice](adoption-threshold.md) *In part superseded by [ledger-time](ledger-time.md).*
@@ -164,6 +165,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [Huge pages, and reusing the last freed block](huge-pages.md)
 - [The fixed cost of a round](frame-path.md)
 - [The cost of batches and their ACKs](cheap-batches.md)
 - [Eight-lane curve kernels](curve-kernels.md)
@@ -742,6 +744,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key runs**
 
+- [Why the main job misses its promises on one machine](main-job-limits.md)
 - [Runs on 120 machines during the work on 0.8.0](cluster-runs-0.8.0.md)
 - [The baseline](baseline.md)
 - [Runs on 120 machines during the work on 0.7.0](cluster-runs-0.7.0.md)
@@ -817,6 +820,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [An emptied token file revoked nothing](bug-emptied-token-file.md)
 - [A payment that had ended was reported as open](bug-ended-payment-reported-open.md)
 - [A test with a wrong clock read the previous command's report](bug-faketime-wrapper-in-tests.md)
+- [A false list of used ids delays new transfers](bug-false-used-ids-delay-new-transfers.md)
 - [One fast clock lengthened every timeout](bug-fast-clock-lengthens-timeout.md)
 - [The first business day had two openings, and a document two contents](bug-first-business-day.md)
 - [A forwarded reservation got another bank's status](bug-forwarded-payment-gets-another-status.md)
@@ -842,6 +846,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [Lying standbys kept a small bank's median latency too low](bug-low-median-latency.md)
 - [Mesh repeats sustain congestion](bug-mesh-repeats-sustain-congestion.md)
 - [A resent notice was delivered again, or rejected, after an undated move](bug-notice-after-an-undated-move.md)
+- [A camt.056 was rejected after a move, although it cancelled its payment](bug-notice-rejected-after-a-move.md)
 - [A stream from the observer delivered nothing on a slow link](bug-observer-page-on-a-slow-link.md)
 - [An observer was ready while it lacked archived objects](bug-observer-ready-with-lost-objects.md)
 - [A stream from the observer stopped while no validator answered](bug-observer-stream-needs-validators.md)
@@ -897,13 +902,16 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A paid message got a bare RJCT after the upgrade](bug-stricter-rules-reject-paid-messages.md)
 - [A `submit` token cancels a queued payment by its location, and learns its `UETR`](bug-submit-token-cancels-by-location.md)
 - [A `submit` token listed the bank's payments](bug-submit-token-lists-payments.md)
+- [A `submit` token returned a payment by its location](bug-submit-token-returns-by-location.md)
 - [A suspended machine kept its key lease](bug-suspension-extends-key-lease.md)
 - [Any member could block the answers to a bank that has moved](bug-third-member-blocks-an-answer.md)
 - [A time reset kept a window limit used up](bug-time-reset-keeps-window-usage.md)
 - [A read timeout discarded a page that had arrived](bug-timeout-discards-arrived-page.md)
 - [`submit` waited one timeout for each open row](bug-timeout-for-each-open-row.md)
+- [A token outage was reported as a revocation](bug-token-outage-reported-as-revocation.md)
 - [A wrong PIN, an idle connector and few sessions in a PKCS#11 token](bug-token-pin-sessions-and-readiness.md)
 - [The test of a hanging token assumed a reset of the library](bug-token-test-assumes-a-reset.md)
+- [A tombstone refused a complete last row](bug-tombstone-refuses-a-last-row.md)
 - [A Byzantine gateway exhausted the memory of a client](bug-understated-pushes.md)
 - [The upgrade from 0.7.0 discarded the ledger, and no version told the two programs apart](bug-upgrade-discarded-the-ledger.md)
 - [Input that waited until after a cut-over paid a bank's former member](bug-waiting-input-pays-former-member.md)
