@@ -229,7 +229,7 @@ In the second and the last run, one machine did not finish its checks in time, w
 
 **Question.** What are the release's figures on the reference cluster, three times each and beside 0.6.0? Is the leak test at chance over 2,000 rounds, does a run of minutes stay flat, and what does 1% loss cost?
 
-Commit e25759ed at an MTU of 1,500. [The manual](../docs/performance.md#the-main-job) has every run but these:
+Commit e25759ed at an MTU of 1,500. [The next section](#the-main-job-at-e25759ed) has every run but these:
 
 | case | p50 ms | p99 ms | late | payload p99 ms | worst bank, ms | worst 5 s, per s |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -243,3 +243,40 @@ No latency target is met. Against 0.6.0 the median under `random` falls by 18%, 
 In the `timing-leak` control the largest bank fell behind, with 21,185 refusals for 14,460 bundles. We suspected the new windows. The cause was the control itself, which reported round 0 while it held a frame, so that gateways dropped their queues. It is fixed, and its latency here means nothing.
 
 Seed 2 of `rotate` fell to 19,026/s in one window. We did not trace it. The budget allowed one or two runs of 0.6.0 for the minor rows, and runs of minutes under only two attackers.
+
+## The main job at e25759ed
+
+Commit e25759ed at 30,000/s and an MTU of 1,500, for 10 s unless stated, alternating with release 0.6.0. Each cell lists every run. The last two columns have the worst bank's p99 and the lowest rate of any run.
+
+| case | p50 ms | p99 ms | late | payload p99 ms | worst bank, ms | worst 5 s, per s |
+| --- | --- | --- | --- | --- | --- | --- |
+| no faults | 249; 267; 262 | 420†; 446; 434 | 0; 0; 0 | 424; 446; 438 | 578 | 28,371 |
+| the same, 0.6.0 | 304; 319; 316 | 512†; 631; 500† | 0; 0; 0 | 514; 766; 502 | 885 | 27,761 |
+| `random` | 650; 634; 627 | 1,196; 1,188; 1,229 | 0; 0; 0 | 1,237; 1,229; 1,270 | 1,786 | 24,632 |
+| the same, 0.6.0 | 832; 756; 775 | 1,745; 1,278; 1,302 | 1,739; 216; 0 | **2,015**; 1,450; 1,712 | **3,097** | 23,453 |
+| `rotate` | 463; 623; 564 | 881; **2,007**; 1,262 | 0; 3,077; 0 | 885; **2,015**; 1,253 | **2,261** | **19,026** |
+| `random`, strategy `equivocate` | 756; 558; 614 | **3,834**; 1,073; 1,139 | 33,577; 0; 0 | **3,818**; 1,122; 1,180 | **4,063** | 23,842 |
+| the same, 0.6.0 | 844 | 1,663 | 906 | 1,843 | **2,032** | 24,234 |
+| `random`, strategy `combined` | 662; 620; 561 | 1,425; 1,262; 1,401 | 0; 51; 675 | 1,434; 1,294; 1,409 | 1,991 | 26,096 |
+| `random`, five machines at half speed | 679; 615; 578 | 1,548; 1,352; 1,319 | 460; 129; 0 | 1,606; 1,384; 1,434 | **2,015** | 25,477 |
+| `rotate` by pauses | 731; 793; 786 | 1,974; 1,712†; 1,917 | 2,767; 869; 2,105 | 1,999; 1,737; 1,942 | **2,196** | 25,321 |
+| the same, 0.6.0 | 1,192; 1,254 | **2,097**; **2,245**† | 3,764; 7,224 | **2,146**; **2,294** | **2,785** | 21,845 |
+| `random`, pacs.008 | 714; 753; 686 | 1,483; 1,827; 1,319 | 738; 1,728; 148 | 1,548; 1,933; 1,384 | **3,555** | 24,899 |
+| the same, 0.6.0 | 906 | **9,044** | 66,040 | **8,978** | **9,503** | 20,994 |
+| `random`, two phases, until reserved | 781; 780; 702 | 1,753; **2,048**†; 1,393 | 851; 3,186; 259 | 1,810; **3,326**; 1,565 | **9,634** | 23,776 |
+| no faults, 1% loss | 391; 345 | 623†; 537† | 0; 0 | 1,491; 582 | 1,344 | 27,598 |
+| `random`, 1% loss | 786; 837 | 1,647; 1,884† | 735; 2,129 | 1,704; 1,942 | **5,538** | 25,217 |
+| the same, 0.6.0 | 908 | 1,614 | 559 | **2,277** | 1,892 | 24,628 |
+| `traffic` for 340 s | 619 | 1,221† | 2,807 | 1,327 | 1,360 | 25,196 |
+| `rotate` by pauses for 180 s | 824 | 1,581† | 5,382 | 1,614 | 1,770 | 24,596 |
+
+Two-phase payments need two commits, and were final with a p99 of **2,847; 5,628†; 2,552** ms. Two of those runs, and one with loss, ended with 40 to 114 transfers unanswered.
+In the worst `equivocate` run only the largest bank was late, whose machine lost over 40% of its time to its host.
+Each release ran under its own benchmark, so the `mixed` strategies differ. `combined` and five slow machines are not in that of 0.6.0.
+
+| case | scored against | rounds | found | chance | any detector beats chance |
+| --- | --- | --- | --- | --- | --- |
+| `traffic` for 340 s† | the lowest honest tag | 2,507 | 12.3% | 12.9% | no |
+| the same run | the honest proposer that won | 1,951 | 14.5% | 12.8% | no, at p = 0.017 |
+| `size-leak` control | the lowest honest tag | 109 | 54% | 16.8% | yes |
+| `timing-leak` control | the lowest honest tag | 103 | 61% | 14.6% | yes |

@@ -8,15 +8,95 @@ The load is 30,000 transfers/s of 2 KB with random ids, and all creditors read. 
 **Question.** Where does the time go after the fixes of rule version 5, which have not run on separate machines? How much of a round under attack is due to the disk, to the tick, to the attacker's moves and to the lack of a spare voter?
 One machine cannot answer this, because its cores and its disk limit 120 validators.
 
+Commit afa333ad, once each. The median machine had 14% steal time. In the pacs.008 run one machine did not finish its checks.
+
+| case | p50 ms | p99 ms | small banks' p99 ms | late | payload p99 ms | round ms | worst 5 s, per s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no faults | 314 | 541 | 483 | 0 | 553 | 80 | 28,047 |
+| no faults, `--tick-ms 10` | 307 | 549 | 442 | 0 | 778 | 67 | 28,155 |
+| `random` | 822 | **2,146**† | 1,368 | 3,552 | **2,179** | 154 | 25,416 |
+| the same, another seed | 756 | 1,786† | 1,294 | 1,003 | 1,892 | 147 | 25,884 |
+| `random`, data on a tmpfs | 756 | 1,409† | 1,327 | 27 | 1,556 | 147 | 25,715 |
+| `random`, `--tick-ms 10` | 874 | **2,589** | 1,442 | 5,488 | **3,244** | 148 | 25,185 |
+| `random`, `--hold-ms 400` | 946 | **2,261** | 1,663 | 5,327 | **4,391** | 168 | 23,509 |
+| `silent`, `random` | 663 | 1,196† | 1,081 | 0 | 1,606 | 149 | 25,957 |
+| `silent`, fixed victims | 660 | 1,376† | 1,294 | 0 | 1,458 | 172 | 25,931 |
+| `random`, pacs.008 | 942 | **2,392** | 1,868 | 8,847 | **2,326** | 156 | 24,577 |
+| `random`, two phases | 866 | **2,163** | **2,081** | 4,947 | **2,834** | 149 | 25,150 |
+| `rotate` by pauses | 1,370 | **4,391** | **2,081** | 77,526 | **4,456** | 249 | **18,407** |
+
+**Answer.** We had expected the attacker's period or the disk to set a round. It is no shorter without moves, without a disk or with a shorter tick. [The slowest machines](starved-voters.md) set it.
+
 ## Second cluster
 
 **Question.** What do the frame thread of a machine with steal time, the slowest bundles and a two-phase payment wait for? Which prototypes shorten those waits? Do retries delay new transfers at n = 120?
 Only these machines have steal time, tunnels and no spare voter.
 
+**Answer.** The 21 runs of prototypes are in [starved voters](starved-voters.md), [stragglers](stragglers.md), [near gateways](near-gateways.md), [two phases](two-phase-waits.md) and [retries](bug-retries-delay-new-transfers.md).
+The first fix for retries, which had passed on one machine, doubled the p99 here. In two runs one machine did not finish its checks.
+
 ## Third cluster
 
 **Question.** Which of the prototypes that the traces led to shorten a round or a transfer? How much of the latency under attack remains if no honest machine is starved?
 
+**Answer.** Those entries and [huge pages](huge-pages.md) have the 26 runs. In two, one machine did not finish its checks. The second question failed: we chose the honest machines by their steal time in one warm-up, and it moved within minutes.
+In most runs one of the three largest banks had a machine with 50 to 65% steal time, and fell behind. That gave afa333ad a p99 of 6.8† and 10.0 s under `random`, so only rounds, stages and small banks can be compared there.
+
 ## Fourth cluster
 
 **Question.** What are the figures of the merged changes, three times each and beside afa333ad? Do they hold for other periods of the attacker and other strategies? Is the leak test at chance over 2,000 rounds, and is any transfer late in five minutes?
+
+The two commits ran alternately. dbcab1c7 lacks only a later change to how a client disputes a list of used ids. In one pacs.008 run of afa333ad, one machine did not finish its checks. No check found a wrong answer.
+
+| case | p50 ms | p99 ms | small banks' p99 ms | late | payload p99 ms | round ms | worst 5 s, per s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no faults, afa333ad | 253; 236; 246 | 647; **4,588**; **9,962** | 381; 344; 375 | 0; 24,066; 32,035 | 905; **4,555**; **9,962** | 71; 67; 69 | 26,025 |
+| the same, dbcab1c7 | 222; 215; 234 | 1,876; 1,466; **8,520** | 360; 369; 373 | 2,120; 494; 33,045 | 1,835; 1,499; **9,962** | 65; 63; 66 | 25,801 |
+| `random`, afa333ad | 680; 604; 713 | **7,274**; **3,818**; **9,437** | 1,106; 1,114; 1,122 | 32,506; 14,736; 32,251 | **7,209**; **4,030**; **9,372** | 141; 126; 147 | 23,007 |
+| the same, dbcab1c7 | 665; 631; 690 | **6,029**; 1,335†; **5,341** | 1,155; 1,172; 1,155 | 32,904; 253; 31,182 | **6,029**; 1,360; **5,341** | 134; 135; 141 | 23,429 |
+| `random`, pacs.008, afa333ad | 626; 740; 692 | 1,630; 1,663; 1,704 | 1,024; 1,180; 1,163 | 809; 1,229; 964 | **2,605**; 1,728; **11,141** | 128; 133; 146 | 25,617 |
+| the same, dbcab1c7 | 585; 694; 668 | 1,270; **2,245**; 1,548 | 1,073; 1,172; 1,262 | 577; 5,251; 752 | 1,958; **2,212**; **2,507** | 121; 136; 137 | 24,166 |
+| `random`, two phases, until reserved, afa333ad | 757; 760; 645 | 1,696; **12,911**; 1,278 | 1,540; 1,229; 1,057 | 1,070; 32,765; 92 | 1,851; **13,238**; 1,466 | 143; 151; 146 | 22,352 |
+| the same, dbcab1c7 | 782; 658; 644 | **10,092**; **2,015**; 1,417 | 1,581; 1,122; 1,090 | 47,982; 3,072; 0 | **10,224**; **2,081**; 1,556 | 140; 135; 136 | 22,611 |
+| `rotate` by pauses, afa333ad | 854; 785; 718 | **2,408**; **7,471**†; 1,409 | **2,294**; 1,221; 1,384 | 14,858; 30,859; 0 | **2,425**; **7,438**; 1,434 | 190; 166; 174 | 22,550 |
+| the same, dbcab1c7 | 558; 565; 548 | 1,294; **7,242**†; 1,065 | 1,065; 1,114; 1,081 | 459; 32,593; 0 | 1,311; **7,242**; 1,098 | 131; 129; 133 | 24,451 |
+| `random`, `--hold-ms 100`, afa333ad | 482 | 909 | 827 | 0 | 1,081 | 104 | 26,423 |
+| the same, dbcab1c7 | 448 | 1,081 | 1,098 | 6 | 1,180 | 105 | 27,968 |
+| `random`, `--hold-ms 220`, afa333ad | 519 | 1,294 | 1,012 | 663 | 1,417 | 117 | 27,126 |
+| the same, dbcab1c7 | 578 | 1,663 | 1,155 | 1,176 | 1,696 | 125 | 25,988 |
+| `random`, `--hold-ms 400`, afa333ad | 588 | 1,335 | 1,155 | 202 | 1,368 | 133 | 26,675 |
+| the same, dbcab1c7 | 550 | 1,434 | 1,139 | 494 | 1,466 | 122 | 26,539 |
+| `random`, strategy `equivocate`, afa333ad | 692 | **10,224** | 1,090 | 32,289 | **10,158** | 136 | 23,787 |
+| the same, dbcab1c7 | 559 | 1,196 | 1,163 | 0 | 1,278 | 127 | 26,172 |
+| `random`, strategy `combined`, afa333ad | 558 | 1,352 | 1,319 | 0 | 1,376 | 124 | 24,960 |
+| the same, dbcab1c7 | 492 | 1,057 | 1,057 | 4 | 1,090 | 122 | 27,341 |
+| no faults, 15,000 retries/s, afa333ad | 268 | 545 | 426 | 0 | 545 | 69 | 28,249 |
+| the same, dbcab1c7 | 237 | 477 | 338 | 0 | 481 | 65 | 28,558 |
+
+Two-phase payments were final with a p99 of 2,922; 13,877; 2,296 ms before, and 12,329; 2,904; 2,417 after. [The manual](../docs/performance.md#the-leak-test) has the leak test and the long run.
+
+The second largest bank had drawn one of the five worst honest machines. So we then sorted each site's machines by their mean steal time over 31 runs, and gave the best to the largest banks and the worst to the Byzantine validators. That favors the system.
+
+| case | p50 ms | p99 ms | small banks' p99 ms | late | payload p99 ms | round ms | worst 5 s, per s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no faults, afa333ad | 247; 256; 233 | 404; 436; 404 | 377; 430; 352 | 0; 0; 0 | 408; 446; 408 | 71; 71; 67 | 28,615 |
+| the same, dbcab1c7 | 210; 205; 214 | 369; 324†; 358† | 395; 364; 408 | 0; 0; 0 | 379; 328; 364 | 64; 62; 64 | 28,646 |
+| `random`, afa333ad | 468; 523; 589 | 946; 1,065; 1,188 | 918; 946; 1,057 | 0; 0; 0 | 1,024; 1,114; 1,245 | 107; 117; 126 | 27,147 |
+| the same, dbcab1c7 | 463; 508; 538 | 836; 1,024; 1,057 | 852; 1,040; 1,090 | 0; 0; 0 | 918; 1,057; 1,090 | 112; 121; 121 | 27,257 |
+
+**Answer. Every latency target is missed, and the gains are small.**
+
+| case | target p99 | what changed |
+| --- | --- | --- |
+| no faults | 210 ms | On sorted machines p50 and p99 fell by about 15%, in all three pairs |
+| `random` | 420 ms | On sorted machines the p99 fell by 4 to 12%, which is within one run's noise. On unchosen ones the small banks gained nothing, and their p99 was 3 to 5% higher |
+| other periods | the same gain | None is shown: the p99 was 7 to 29% higher in single runs at 100, 220 and 400 ms |
+| pacs.008 | within 15% of the library | Unchanged. On sorted machines it is twice the library's, and the slowest 1% wait 1.5 s in `admission` |
+| two phases | 1,000 ms | Unchanged |
+| pauses | 1,000 ms | Rounds and p50 fell by about a quarter, in all three pairs |
+
+**The fixes of congestion did not keep a large bank from falling behind on a starved machine.** It did so in both commits, and in none of the runs on sorted machines. Whether less traffic for copies would save it, or its machine cannot carry the upload at all, was not measured.
+Retries delayed neither commit here, although they had delayed afa333ad's code on the second cluster.
+
+The leak test found no significant detector, but the attacker's own score was 1.2 points above chance, at p = 0.044. Only `traffic`, which moves like `random`, ran for five minutes, and 9,680 honest transfers were late. Seven honest machines were starved in that run.
+At 0f8cd115, which has that later change, the model check and 12,000 fresh simulator seeds passed.

@@ -145,3 +145,32 @@ The target under attack needs rounds as short as those without faults. That take
 **One run under `equivocate` had a p99 of 3,834 ms**, and the other two 1,073 and 1,139. The largest bank's machine had 42% steal time and was 12% idle in that run, against at most 10% steal time in the others.
 Its transfers waited before any gateway had them: `admission` had a p99 of 1.9 s, and the upload 2.1 s. Rounds took 149 ms, and the small banks' p99 was 1,114.
 So the evidence points to a starved client machine, and not to the strategy. The trace cannot tell whether the client or its tunnel was short of CPU time.
+
+## Before and after the speed work of 0.8.0
+
+afa333ad and dbcab1c7 on the same unchosen machines, at an MTU of 1,500. Each column is the run with the middle p50 of [three](cluster-runs-0.8.0.md#fourth-cluster). Where the slowest 1% wait in `admission`, they are one large bank's on a starved machine.
+This supersedes the disk as the cause above: [without any vote log](stragglers.md) a round is no shorter. Certification and receipt are one row, because the earlier benchmark counted the wait for a later height's certificate as `receipt`.
+
+| | no faults, before | no faults, after | attack, before | attack, after | pauses, before | pauses, after |
+| --- | --- | --- | --- | --- | --- | --- |
+| **measured** p50 / p99; round | 246 / 9,962; 69 | 222 / 1,876; 65 | 680 / 7,274; 141 | 665 / 6,029; 134 | 785 / 7,471†; 166 | 558 / 1,294; 131 |
+| **the limit** | 130 / 149; 38 | 130 / 149; 38 | 138 / 259; 38 | 138 / 259; 38 | 138 / 259; 38 | 138 / 259; 38 |
+| **a transfer: the typical one / the slowest 1%** |  |  |  |  |  |  |
+| admission | 2 / 6,733 | 2 / 647 | 2 / 5,248 | 2 / 3,808 | 1 / 5,730 | 2 / 31 |
+| batching | 90 / 2,757 | 69 / 1,543 | 196 / 2,009 | 170 / 3,068 | 242 / 1,780 | 225 / 1,484 |
+| availability | 54 / 40 | 60 / 30 | 158 / 97 | 169 / 90 | 153 / 0 | 101 / 0 |
+| inclusion | 2 / 2 | 0 / 4 | 26 / 18 | 42 / 7 | 13 / 0 | 14 / 0 |
+| election | 40 / 21 | 36 / 25 | 44 / 61 | 41 / 37 | 56 / 0 | 37 / 0 |
+| notarization | 28 / 24 | 29 / 14 | 82 / 46 | 84 / 14 | 113 / 0 | 69 / 8 |
+| certification and receipt | 27 / 20 | 27 / 34 | 152 / 93 | 146 / 138 | 192 / 0 | 86 / 0 |
+| **a round, from the first entry: half / 90% / q-th / last** |  |  |  |  |  |  |
+| entry | 3 / 8 / 4 / 155 | 3 / 8 / 4 / 72 | 9 / 85 / 63 / 139 | 9 / 79 / 59 / 136 | 15 / 23 / 54 / 206 | 11 / 26 / 31 / 212 |
+| proposal | 13 / 19 / 14 / 171 | 13 / 19 / 14 / 82 | 11 / 77 / 129 / 158 | 12 / 74 / 152 / 162 | 17 / 24 / 386 / 374 | 13 / 22 / 364 / 142 |
+| vote | 52 / 63 / 53 / 106 | 48 / 58 / 50 / 105 | 63 / 121 / 133 / 163 | 61 / 112 / 134 / 164 | 64 / 76 / 163 / 252 | 62 / 72 / 120 / 210 |
+| header_share | 82 / 87 / 83 / 183 | 80 / 86 / 79 / 168 | 185 / 263 / 244 / 327 | 169 / 242 / 229 / 314 | 187 / 197 / 298 / 462 | 158 / 176 / 193 / 348 |
+| certificate | 104 / 114 / 106 / 368 | 102 / 111 / 103 / 229 | 311 / 414 / 393 / 571 | 306 / 400 / 382 / 564 | 389 / 534 / 486 / 2,449 | 285 / 366 / 336 / 1,910 |
+| **frame threads of the first 90%:** computing / sending / disk / waiting | 19% / 6% / 2% / 72% | 23% / 8% / 2% / 67% | 21% / 9% / 2% / 67% | 21% / 8% / 2% / 68% | 15% / 7% / 1% / 76% | 17% / 7% / 2% / 74% |
+| **steal time** of the median / p90 / busiest machine | 3% / 32% / 62% | 3% / 31% / 46% | 4% / 34% / 52% | 3% / 27% / 50% | 4% / 37% / 62% | 2% / 13% / 54% |
+| **the last tenth of the first q voters:** delay; causes of 15% or more | 1; waiting 43%, more work 34% | 1; waiting 42%, more work 29% | 36; more work 31%, silenced 23% | 32; more work 30%, silenced 21% | 31; more work 27%, disk 20%, run queue 16% | 22; more work 37%, disk 19% |
+
+[Starved voters](starved-voters.md#what-stands-in-the-way), [two phases](two-phase-waits.md) and [the main job's limits](main-job-limits.md) say what stands in the way of each target.
