@@ -4,7 +4,7 @@
 
 **Cause.** Once a link is intermittent, every gap in its packets counts as a further interruption. So both ends repeat all unacknowledged messages blindly, which overfills the queue, which makes gaps. In the test's model that state never ends.
 
-**Fix.** A cut-off silences a peer, and congestion does not. An intermittent link whose peer has been heard without a silence for 3 timeouts repeats only urgent messages and those that are reported lost, except in a random eighth of its repeats. Every packet still counts, and the times of urgent repeats are as they were.
+**Fix.** A cut-off silences a peer, and congestion does not. An intermittent link whose peer has been heard without a silence for 3 timeouts repeats only urgent messages and those that are reported lost. Every packet still counts, and the times of urgent repeats are as they were.
 
 The victims of a fast rotation are also heard at short intervals, and need blind repeats. The table has the time until the model's link last drops a packet, and the score of `pelham-attack measure --validators 24 --cpu-percent 100 --seed-count 20`, all in ms:
 
@@ -19,7 +19,7 @@ The victims of a fast rotation are also heard at short intervals, and need blind
 
 **The first version weakened invariant 3,** as a review found. A victim whose inbound links alone are cut is heard all the time, and a repeat that follows a report of loss can miss every window. So a report of silence now ends the lossy state, an eighth of the repeats stay blind, and the rule for gaps is gone.
 That moves the link toward its old behavior under attack. The model still recovers within 3 s in 20 of 20 runs, but the other figures here are of the first version.
-The review's test also fails on the code before any of this, at periods of 80 and 250 ms. That is untraced, and is `known_issue_some_inbound_windows_keep_a_message_that_is_not_urgent_from_arriving`.
+The review's test also fails on the code before any of this, at periods of 80 and 250 ms. [The fix of that](bug-repeats-miss-every-inbound-window.md) has replaced the blind eighth.
 
 On 120 machines under `mixed` and `random`, one run each, a round took 151 ms against 149 without the rules, and the median transfer 784 ms against 749.
 

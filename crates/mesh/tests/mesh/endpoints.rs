@@ -290,10 +290,16 @@ fn windows_shorter_than_a_round_trip_deliver_every_needed_message() {
 }
 
 /// The victim is heard all the time, so an acknowledgement reports each loss a round trip after a window.
-fn check_short_inbound_windows(periods_ms: &[u64]) {
-    for &period_ms in periods_ms {
-        let mut cluster = Cluster::start_connected(3, 1400);
-        let phase_ms = create_rng().random_range(0..250);
+/// Some periods are multiples of the link's timers or of the steps, and their phases cover one step.
+#[test]
+fn short_inbound_windows_deliver_every_needed_message() {
+    let first_phase_ms = create_rng().random_range(0..250);
+    for (period_ms, offset_ms) in [80, 125, 165, 250]
+        .into_iter()
+        .flat_map(|period_ms| (0..20).step_by(4).map(move |offset_ms| (period_ms, offset_ms)))
+    {
+        let (mut cluster, phase_ms) =
+            (Cluster::start_connected(3, 1400), first_phase_ms + offset_ms);
         let is_delivered = |now_ms, packet: &mut Packet| {
             packet.recipient != 2 || (now_ms + phase_ms) % period_ms < 15
         };
@@ -311,18 +317,6 @@ fn check_short_inbound_windows(periods_ms: &[u64]) {
         let count = cluster.list_messages(2).iter().filter(|message| message.len() == 5000).count();
         assert_eq!(count, 2, "a message missed every window: {period_ms}, {phase_ms} ms");
     }
-}
-
-#[test]
-fn short_inbound_windows_deliver_every_needed_message() {
-    check_short_inbound_windows(&[125, 165]);
-}
-
-/// Some phases of these periods match the link's timers. See `journal/bug-mesh-repeats-sustain-congestion.md`.
-#[test]
-#[should_panic(expected = "a message missed every window")]
-fn known_issue_some_inbound_windows_keep_a_message_that_is_not_urgent_from_arriving() {
-    check_short_inbound_windows(&[80, 250].repeat(20));
 }
 
 #[test]
