@@ -100,3 +100,7 @@ Retries delayed neither commit here, although they had delayed afa333ad's code o
 
 The leak test found no significant detector, but the attacker's own score was 1.2 points above chance, at p = 0.044. Only `traffic`, which moves like `random`, ran for five minutes, and 9,680 honest transfers were late. Seven honest machines were starved in that run.
 At 0f8cd115, which has that later change, the model check and 12,000 fresh simulator seeds passed.
+
+## Fifth cluster
+
+**Question.** Do memory and latency stay flat for a whole hour at 30,000/s with kills, lost disks and an archive outage, and what is the memory that a validator keeps after a lost disk? One machine lacks the room for the hour's four archives. Four machines of 8 cores run one validator each.
