@@ -36,10 +36,16 @@ const MAX_UNSYNCED_BYTES: usize = 16 << 20;
 
 /// A message ends with the part that takes its parts to this many bytes.
 const MAX_PARTS_BYTES: usize = 1 << 20;
-/// A snapshot that does not fit in one message is offered for this many heights, and then
-/// retained for the downloads in progress, until it is [`RETAINED_OFFER_HEIGHTS`] old.
+/// Every peer sends its head, so that has the ledger's parts only if all fit in this many bytes.
+const MAX_HEAD_PARTS_BYTES: usize = 64 << 10;
+/// A head without its parts is offered for this many heights. Each other retained head multiplies
+/// that by 4, so the number of retained heads is logarithmic in their maximum age.
 const OFFER_HEIGHTS: Height = 64;
+/// Such a head is retained for this many heights after the last request for it or for its parts.
 const RETAINED_OFFER_HEIGHTS: Height = 512;
+/// Requests extend that retention by at most this many heights for each part. At 20 heights/s, that
+/// is the time of a full part at 0.3 Mbit/s.
+const MAX_HEIGHTS_PER_PART: Height = 32;
 
 /// A [`SnapshotHead`] in a message. If that has all parts of the ledger, their encodings are equal.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -64,8 +70,17 @@ pub struct SnapshotHead {
 pub(crate) struct SnapshotSource {
     pub head: Option<Arc<SnapshotHead>>,
     uncertified: VecDeque<Ledger>,
-    /// The heads that were offered without some of their parts, oldest first.
-    retained: VecDeque<Arc<SnapshotHead>>,
+    /// Oldest first.
+    retained: Vec<RetainedHead>,
+}
+
+/// A head that was offered without its parts.
+#[derive(Debug)]
+struct RetainedHead {
+    head: Arc<SnapshotHead>,
+    part_ids: Vec<PartId>,
+    /// The newest certified height at the last request.
+    requested_at_height: Height,
 }
 
 /// Writes a store that starts at a snapshot. Until [`Self::finish`], it opens as an empty one.
@@ -88,18 +103,63 @@ impl SnapshotHead {
     }
 }
 
+impl RetainedHead {
+    fn get_expiry_height(&self) -> Height {
+        let max_extension = MAX_HEIGHTS_PER_PART * self.part_ids.len() as Height;
+        self.requested_at_height.min(self.head.get_height() + max_extension)
+            + RETAINED_OFFER_HEIGHTS
+    }
+}
+
 impl SnapshotSource {
+    fn get_newest_height(&self) -> Height {
+        self.head.as_ref().map_or(0, |head| head.get_height())
+    }
+
     fn select_offer(&self) -> Option<Arc<SnapshotHead>> {
         let newest = self.head.as_ref()?;
-        let retained =
-            self.retained.back().filter(|x| newest.get_height() < x.get_height() + OFFER_HEIGHTS);
+        let offer_heights = OFFER_HEIGHTS << (2 * self.retained.len().saturating_sub(1));
+        let retained = self.retained.last().map(|retained| &retained.head);
+        let retained = retained.filter(|x| newest.get_height() < x.get_height() + offer_heights);
         Some(retained.unwrap_or(newest).clone())
     }
 
-    fn retain_offer(&mut self, head: Arc<SnapshotHead>) {
-        if self.retained.back().is_none_or(|last| last.get_height() < head.get_height()) {
-            self.retained.push_back(head);
+    /// Retains the result `head` of [`Self::select_offer`]. A concurrent request may have retained
+    /// another one, which is then returned instead.
+    fn retain_offer(
+        &mut self,
+        head: Arc<SnapshotHead>,
+        part_ids: Vec<PartId>,
+    ) -> Arc<SnapshotHead> {
+        let requested_at_height = self.get_newest_height();
+        let offered_height = self.select_offer().map(|offer| offer.get_height());
+        match self.retained.last_mut() {
+            Some(last)
+                if Some(last.head.get_height()) == offered_height
+                    || last.head.get_height() >= head.get_height() =>
+            {
+                last.requested_at_height = requested_at_height;
+                last.head.clone()
+            }
+            _ => {
+                self.retained.push(RetainedHead {
+                    head: head.clone(),
+                    part_ids,
+                    requested_at_height,
+                });
+                head
+            }
         }
+    }
+
+    /// Returns the retained heads that have the part `id`, and extends their retention.
+    fn renew_heads(&mut self, id: &PartId) -> Vec<Arc<SnapshotHead>> {
+        let newest_height = self.get_newest_height();
+        let renew_head = |retained: &mut RetainedHead| {
+            retained.requested_at_height = newest_height;
+            retained.head.clone()
+        };
+        self.retained.iter_mut().filter(|x| x.part_ids.contains(id)).map(renew_head).collect()
     }
 
     pub fn add_ledger(&mut self, ledger: Ledger) {
@@ -112,7 +172,7 @@ impl SnapshotSource {
     /// Records the certificate of an executed header.
     pub fn add_certificate(&mut self, certified: CertifiedHeader) {
         let block = certified.header.get_block_id();
-        self.retained.retain(|head| block.round < head.get_height() + RETAINED_OFFER_HEIGHTS);
+        self.retained.retain(|retained| block.round < retained.get_expiry_height());
         while let Some(ledger) = self.uncertified.pop_front_if(|x| x.get_last_block() <= block) {
             if ledger.get_last_block() == block && ledger.is_state_committed() {
                 self.head = Some(Arc::new(SnapshotHead { certified, ledger }));
@@ -140,19 +200,21 @@ impl Store {
             return PeerResponse::SnapshotHead(None);
         };
         let ids = head.ledger.list_part_ids();
-        let parts = encode_leading_parts(&ids, |id| head.ledger.encode_part(id));
-        if parts.len() < ids.len() {
-            self.snapshot_source.lock().retain_offer(head.clone());
-        }
+        let parts =
+            encode_leading_parts(&ids, MAX_HEAD_PARTS_BYTES, |id| head.ledger.encode_part(id));
+        let (head, parts) = match parts.len() == ids.len() {
+            true => (head, parts),
+            false => (self.snapshot_source.lock().retain_offer(head, ids), Vec::new()),
+        };
         let offer =
             SnapshotOffer { certified: head.certified, ledger: head.ledger.to_partial(parts) };
         PeerResponse::SnapshotHead(Some(wire::to_bytes(&offer).into()))
     }
 
     pub(crate) fn serve_snapshot_parts(&self, ids: &[PartId]) -> PeerResponse {
-        let heads = self.snapshot_source.lock().retained.clone();
-        let parts =
-            encode_leading_parts(ids, |id| heads.iter().find_map(|x| x.ledger.encode_part(id)));
+        let heads = ids.first().map(|id| self.snapshot_source.lock().renew_heads(id));
+        let encode_part = |id| heads.iter().flatten().find_map(|x| x.ledger.encode_part(id));
+        let parts = encode_leading_parts(ids, MAX_PARTS_BYTES, encode_part);
         PeerResponse::SnapshotParts(parts.into_iter().map(Into::into).collect())
     }
 
@@ -167,11 +229,15 @@ impl Store {
     }
 }
 
-/// Returns the leading parts of `ids` that `encode_part` has, within the limit of one message.
-fn encode_leading_parts(ids: &[PartId], encode_part: impl Fn(PartId) -> Option<Part>) -> Vec<Part> {
+/// Returns the leading parts of `ids` that `encode_part` has, up to the one that reaches `max_bytes`.
+fn encode_leading_parts(
+    ids: &[PartId],
+    max_bytes: usize,
+    encode_part: impl Fn(PartId) -> Option<Part>,
+) -> Vec<Part> {
     let mut size_bytes = 0;
     let encode_next = |id: &PartId| {
-        let part = (size_bytes < MAX_PARTS_BYTES).then(|| encode_part(*id))??;
+        let part = (size_bytes < max_bytes).then(|| encode_part(*id))??;
         size_bytes += part.len();
         Some(part)
     };

@@ -99,6 +99,12 @@ impl LedgerBuilder {
         result.is_some()
     }
 
+    /// Adds the parts of `other` that this ledger has too.
+    pub fn copy_parts(&mut self, other: &Self) {
+        self.accounts.copy_chunks(&other.accounts);
+        self.pages.copy_chunks(&other.pages);
+    }
+
     /// Iterates over the parts that have not been added.
     pub fn iter_missing_parts(&self) -> impl Iterator<Item = PartId> {
         iter_part_ids(self.accounts.iter_missing_chunks(), self.pages.iter_missing_chunks())

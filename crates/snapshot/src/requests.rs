@@ -126,6 +126,11 @@ impl<Subject: PartialEq> Requests<Subject> {
         self.outgoing.push(OutgoingRequest { id, peer, request });
     }
 
+    /// Returns whether a request for `subject` is in flight or overdue.
+    pub fn is_unanswered(&self, subject: &Subject) -> bool {
+        self.requests.values().any(|request| request.subject == *subject)
+    }
+
     /// Iterates over the peers that have a request in flight.
     pub fn iter_busy_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.peers.iter().filter(|peer| peer.in_flight_count > 0).map(|peer| peer.index)

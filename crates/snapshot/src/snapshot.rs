@@ -2,8 +2,9 @@
 
 use std::{ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use pelham_execution::{SnapshotHead, SnapshotInstaller, StoreConfig, StoreError};
-use pelham_ledger::IdChain;
+use pelham_ledger::{IdChain, LedgerBuilder};
 use pelham_storage::FileSystem;
 use pelham_types::{
     MemberSet,
@@ -19,24 +20,33 @@ use crate::{
 
 /// The number of peers that are asked for their snapshot at a time.
 const CONCURRENT_HEAD_REQUESTS: usize = 16;
-/// A peer has this long to deliver the missing parts of its snapshot, plus the time for each part.
+/// A peer's deadline is at most this far away, plus the timeouts of the parts of one response.
 const PARTS_TIMEOUT_US: u64 = 10_000_000;
-const PART_TIMEOUT_US: u64 = 100_000;
+const PARTS_PER_RESPONSE: u64 = 20;
+/// Each new part postpones the deadline by the *part timeout*. That starts at the time of a full part
+/// at 4.5 Mbit/s, and doubles with each missed deadline, because the own link may be the slow one.
+const MIN_PART_TIMEOUT_US: u64 = 100_000;
+const MAX_PART_TIMEOUT_US: u64 = 16 * MIN_PART_TIMEOUT_US;
 
 #[derive(Clone, PartialEq)]
 enum Subject {
     Head(usize),
-    Parts,
+    /// With the value of `abandoned_count` at the request.
+    Parts(u64),
     Links(Range<u64>),
+}
+
+/// Fetches the candidate's missing parts until `deadline_us`.
+struct Assembly {
+    candidate: Candidate,
+    deadline_us: u64,
+    /// Whether the peer has answered without a new part.
+    is_refused: bool,
 }
 
 enum Stage {
     Selecting(Box<HeadSelection>),
-    /// Fetches the candidate's missing parts until `deadline_us`.
-    Assembling {
-        candidate: Box<Candidate>,
-        deadline_us: u64,
-    },
+    Assembling(Box<Assembly>),
     Loading(Box<SnapshotHead>, IdLinks),
     Finished,
 }
@@ -49,6 +59,10 @@ pub struct SnapshotDownload {
     stage: Stage,
     /// The peers that have not delivered the parts of their snapshots in time.
     ignored_peers: MemberSet,
+    abandoned_count: u64,
+    /// The last abandoned snapshot, whose parts the next one reuses.
+    abandoned_ledger: Option<LedgerBuilder>,
+    part_timeout_us: u64,
     installer: Option<SnapshotInstaller>,
     stored_count: u64,
     total_count: Option<u64>,
@@ -67,6 +81,9 @@ impl SnapshotDownload {
             setup,
             stage: Stage::Selecting(Box::default()),
             ignored_peers: MemberSet::default(),
+            abandoned_count: 0,
+            abandoned_ledger: None,
+            part_timeout_us: MIN_PART_TIMEOUT_US,
             installer: Some(SnapshotInstaller::create(file_system, config)?),
             stored_count: 0,
             total_count: None,
@@ -78,11 +95,13 @@ impl SnapshotDownload {
         if let Stage::Selecting(selection) = &mut self.stage
             && selection.is_decided(&self.setup, now_us)
         {
-            self.stage = match selection.highest.take().map(Box::new) {
-                Some(candidate) => {
-                    let part_count = candidate.ledger.iter_missing_parts().count() as u64;
-                    let deadline_us = now_us + PARTS_TIMEOUT_US + part_count * PART_TIMEOUT_US;
-                    Stage::Assembling { candidate, deadline_us }
+            self.stage = match selection.highest.take() {
+                Some(mut candidate) => {
+                    if let Some(abandoned) = self.abandoned_ledger.take() {
+                        candidate.ledger.copy_parts(&abandoned);
+                    }
+                    let deadline_us = compute_max_deadline_us(now_us, self.part_timeout_us);
+                    Stage::Assembling(Assembly { candidate, deadline_us, is_refused: false }.into())
                 }
                 None if self.ignored_peers.is_empty() => {
                     tracing::info!(
@@ -96,18 +115,48 @@ impl SnapshotDownload {
                 }
             };
         }
-        let Stage::Assembling { candidate, deadline_us } = &self.stage else { return };
-        if candidate.ledger.iter_missing_parts().next().is_none() {
+        let Stage::Assembling(assembly) = &self.stage else { return };
+        let Assembly { candidate, deadline_us, is_refused } = &**assembly;
+        let missing_part_count = candidate.ledger.iter_missing_parts().count();
+        if missing_part_count == 0 {
             let ledger = candidate.ledger.clone().build_ledger().expect("no part is missing");
             self.start_loading(SnapshotHead { certified: candidate.certified, ledger });
-        } else if now_us >= *deadline_us {
-            tracing::warn!(
+        } else if *is_refused || now_us >= *deadline_us {
+            tracing::info!(
                 peer = candidate.peer.0,
-                "a peer has not sent its snapshot; choosing again"
+                missing_part_count,
+                "a peer has not sent its snapshot in time; choosing again with the verified parts"
             );
+            if !is_refused {
+                self.part_timeout_us = MAX_PART_TIMEOUT_US.min(2 * self.part_timeout_us);
+            }
             self.ignored_peers.insert(candidate.peer);
+            self.abandoned_count += 1;
+            self.abandoned_ledger = Some(candidate.ledger.clone());
             self.stage = Stage::Selecting(HeadSelection::new(self.ignored_peers).into());
         }
+    }
+
+    /// Adds a response to a request for the current candidate's parts.
+    fn add_parts(&mut self, now_us: u64, parts: &[Bytes]) -> Verdict {
+        let Stage::Assembling(assembly) = &mut self.stage else { return Verdict::Empty };
+        let ledger = &mut assembly.candidate.ledger;
+        let missing_count = ledger.iter_missing_parts().count();
+        let is_valid = parts.iter().all(|part| ledger.add_part(part));
+        let added_count = (missing_count - ledger.iter_missing_parts().count()) as u64;
+        assembly.deadline_us = (assembly.deadline_us + added_count * self.part_timeout_us)
+            .min(compute_max_deadline_us(now_us, self.part_timeout_us));
+        assembly.is_refused = !is_valid || added_count == 0;
+        if is_valid { Verdict::Useful(1) } else { Verdict::False }
+    }
+
+    /// Adds a response to a request for an abandoned snapshot's parts, as far as they still match.
+    fn add_late_parts(&mut self, parts: &[Bytes]) {
+        let ledger = match &mut self.stage {
+            Stage::Assembling(assembly) => Some(&mut assembly.candidate.ledger),
+            _ => self.abandoned_ledger.as_mut(),
+        };
+        ledger.into_iter().for_each(|x| parts.iter().for_each(|part| _ = x.add_part(part)));
     }
 
     fn start_loading(&mut self, head: SnapshotHead) {
@@ -118,6 +167,10 @@ impl SnapshotDownload {
     }
 }
 
+fn compute_max_deadline_us(now_us: u64, part_timeout_us: u64) -> u64 {
+    now_us + PARTS_TIMEOUT_US + PARTS_PER_RESPONSE * part_timeout_us
+}
+
 impl Download for SnapshotDownload {
     fn handle_response(&mut self, now_us: u64, id: u64, response: PeerResponse) {
         let Some(request) = self.requests.take_request(id) else { return };
@@ -125,13 +178,13 @@ impl Download for SnapshotDownload {
             (Stage::Selecting(selection), _, PeerResponse::SnapshotHead(head)) => {
                 selection.add_answer(&self.setup, now_us, request.peer, head.as_deref())
             }
-            (Stage::Assembling { candidate, .. }, _, PeerResponse::SnapshotParts(parts))
-                if request.peer == candidate.peer && !parts.is_empty() =>
+            (_, Subject::Parts(count), PeerResponse::SnapshotParts(parts))
+                if count == self.abandoned_count =>
             {
-                match parts.iter().all(|part| candidate.ledger.add_part(part)) {
-                    true => Verdict::Useful(1),
-                    false => Verdict::False,
-                }
+                self.add_parts(now_us, &parts)
+            }
+            (_, Subject::Parts(_), PeerResponse::SnapshotParts(parts)) => {
+                return self.add_late_parts(&parts);
             }
             (Stage::Loading(_, links), Subject::Links(indexes), PeerResponse::IdLinks(bytes)) => {
                 links.add_piece(indexes, request.peer, bytes)
@@ -154,6 +207,7 @@ impl Download for SnapshotDownload {
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest> {
         self.requests.expire_requests(now_us);
         self.advance_stage(now_us);
+        let parts_subject = Subject::Parts(self.abandoned_count);
         match &self.stage {
             Stage::Selecting(selection) => (0..CONCURRENT_HEAD_REQUESTS).for_each(|index| {
                 let excluded = selection
@@ -169,15 +223,23 @@ impl Download for SnapshotDownload {
                     request,
                 );
             }),
-            Stage::Assembling { candidate, .. } => {
-                let ids = candidate.ledger.iter_missing_parts().take(MAX_REQUEST_ITEMS).collect();
-                let excluded =
-                    self.setup.iter_peers().filter(|peer| *peer != candidate.peer).collect();
-                self.requests.start_request(
+            // Only this peer has the parts, so a repeat would compete with its response.
+            Stage::Assembling(_) if self.requests.is_unanswered(&parts_subject) => {}
+            Stage::Assembling(assembly) => {
+                let Candidate { peer, ledger, .. } = &assembly.candidate;
+                let mut ids = Vec::from_iter(ledger.iter_missing_parts());
+                // The last candidate's response may still be arriving, so this one starts at the other end.
+                if self.abandoned_count % 2 == 1 {
+                    ids.reverse();
+                }
+                ids.truncate(MAX_REQUEST_ITEMS);
+                let excluded = self.setup.iter_peers().filter(|other| other != peer).collect();
+                let request = PeerRequest::SnapshotParts(ids);
+                self.requests.start_request_without_window(
                     now_us,
-                    Subject::Parts,
+                    parts_subject,
                     excluded,
-                    PeerRequest::SnapshotParts(ids),
+                    request,
                 );
             }
             Stage::Loading(_, links) => links.iter_missing_pieces().for_each(|indexes| {

@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use pelham_execution::{
     AuditError, RepairedBatch, SnapshotOffer, Store, StoreConfig, StoreError,
@@ -19,7 +19,7 @@ use pelham_types::{
     AccountId, BlockVersion, Height, Instruction, Kind, MemberSet, TransferId,
     ValidatorCryptography, ValidatorIndex,
     client_protocol::Cursor,
-    peer_protocol::{PeerRequest, PeerResponse},
+    peer_protocol::{PartId, PeerRequest, PeerResponse},
     wire,
 };
 
@@ -29,6 +29,9 @@ const FIRST_PEER: ValidatorIndex = ValidatorIndex(1);
 const OTHER_PEERS_START_US: u64 = 500_000;
 /// The size of the largest response that `pelham-sync` accepts.
 const JUNK_BYTES: usize = 4 << 20;
+
+/// The number of heights for which a peer offers one large snapshot.
+const OFFER_HEIGHTS: Height = 64;
 
 /// Changes a response of [`FIRST_PEER`].
 type Forgery = fn(&mut PeerResponse);
@@ -677,62 +680,151 @@ fn backfill_finds_the_only_peer_that_answers_after_an_outage() {
     }
 }
 
-/// Returns whether a snapshot loads within 120 s of simulated time, if only its parts use the link.
-fn load_snapshot_at_rate(fixture: &Fixture, bits_per_us: u64) -> bool {
+/// How a snapshot has loaded.
+#[derive(Debug, Default)]
+struct LoadTotals {
+    elapsed_us: u64,
+    /// The size of all responses with heads or parts.
+    received_bytes: usize,
+    /// The peers that were asked for parts.
+    source_peers: MemberSet,
+}
+
+/// Loads a snapshot in simulated time, over a link that carries one response at a time. `serve_request`
+/// gets the time, and returns a response with the time that its sender adds.
+fn load_snapshot_at_rate(
+    setup: &DownloadSetup,
+    kilobits_per_s: u64,
+    mut serve_request: impl FnMut(u64, &OutgoingRequest) -> (PeerResponse, u64),
+) -> LoadTotals {
     let mut download =
-        SnapshotDownload::start(fixture.setup.clone(), MemoryFileSystem::new(1), get_config())
-            .unwrap();
-    let (mut responses, mut busy_until_us) = (Vec::new(), 0);
-    for now_us in (0..120_000_000).step_by(POLL_INTERVAL_US as usize) {
-        for OutgoingRequest { id, request, .. } in download.poll_requests(now_us) {
-            let response = fixture.source.store.handle_peer_request(&request);
-            if matches!(response, PeerResponse::SnapshotParts(_)) {
-                let duration_us = 8 * wire::to_bytes(&response).len() as u64 / bits_per_us;
-                busy_until_us = busy_until_us.max(now_us) + duration_us;
-                responses.push((busy_until_us, id, response));
-            } else {
-                download.handle_response(now_us, id, response);
+        SnapshotDownload::start(setup.clone(), MemoryFileSystem::new(1), get_config()).unwrap();
+    let (mut totals, mut responses, mut busy_until_us) = (LoadTotals::default(), Vec::new(), 0);
+    for now_us in (0..600_000_000).step_by(POLL_INTERVAL_US as usize) {
+        for sent in download.poll_requests(now_us) {
+            let (response, delay_us) = serve_request(now_us, &sent);
+            if matches!(sent.request, PeerRequest::IdLinks(_)) {
+                download.handle_response(now_us, sent.id, response);
+                continue;
+            } else if sent.request != PeerRequest::SnapshotHead {
+                totals.source_peers.insert(sent.peer);
             }
+            let byte_count = wire::to_bytes(&response).len();
+            totals.received_bytes += byte_count;
+            busy_until_us = busy_until_us.max(now_us) + 8000 * byte_count as u64 / kilobits_per_s;
+            responses.push((busy_until_us + delay_us, sent.id, response));
         }
         for (_, id, response) in responses.extract_if(.., |item| item.0 <= now_us) {
             download.handle_response(now_us, id, response);
         }
-        responses.iter().for_each(|(_, id, _)| download.extend_timeout(now_us, *id));
         while download.write_data().unwrap() {}
         if download.get_status().is_finished {
-            return true;
+            return LoadTotals { elapsed_us: now_us, ..totals };
         }
     }
-    false
+    panic!("the snapshot does not load at {kilobits_per_s} kbit/s: {totals:?}");
 }
 
-/// See `journal/bug-snapshot-restarts-on-slow-link.md`.
 #[test]
-#[should_panic(expected = "the snapshot does not load at 1 Mbit/s")]
-fn known_issue_the_parts_of_a_snapshot_time_out_although_they_keep_arriving() {
+fn a_snapshot_loads_over_a_slow_link_without_many_copies() {
     let fixture = build_fixture_with_open_payments();
-    assert!(load_snapshot_at_rate(&fixture, 10));
-    assert!(load_snapshot_at_rate(&fixture, 1), "the snapshot does not load at 1 Mbit/s");
+    let ledger_bytes = wire::to_bytes(fixture.chain.get_ledger()).len();
+    for (kilobits_per_s, max_percent) in [(10_000, 105), (1000, 135), (400, 200)] {
+        let totals = load_snapshot_at_rate(&fixture.setup, kilobits_per_s, |_, sent| {
+            (fixture.source.store.handle_peer_request(&sent.request), 0)
+        });
+        assert!(100 * totals.received_bytes <= max_percent * ledger_bytes, "{totals:?}");
+    }
 }
 
-/// See `journal/bug-snapshot-restarts-on-slow-link.md`.
+/// Each peer sends one response with parts, and has then dropped its snapshot for a newer one.
 #[test]
-#[should_panic(expected = "the peer has dropped a snapshot that is being downloaded")]
-fn known_issue_a_peer_drops_its_snapshot_although_its_parts_are_requested() {
-    let Fixture { mut chain, mut source, .. } = build_fixture_with_open_payments();
-    let response = source.store.handle_peer_request(&PeerRequest::SnapshotHead);
+fn the_next_snapshot_reuses_the_verified_parts() {
+    let Fixture { mut chain, mut source, setup, .. } = build_fixture_with_open_payments();
+    let mut has_sent_parts = false;
+    let totals = load_snapshot_at_rate(&setup, 100_000, |_, sent| {
+        if matches!(sent.request, PeerRequest::SnapshotParts(_)) {
+            has_sent_parts = !has_sent_parts;
+            if !has_sent_parts {
+                (0..OFFER_HEIGHTS).for_each(|_| chain.add_block(Vec::new()));
+                source.catch_up(&chain, true).unwrap();
+                return (PeerResponse::SnapshotParts(Vec::new()), 0);
+            }
+        }
+        (source.store.handle_peer_request(&sent.request), 0)
+    });
+    assert!(totals.source_peers.len() > 2 && totals.elapsed_us < 5_000_000, "{totals:?}");
+    assert!(10 * totals.received_bytes < 11 * wire::to_bytes(chain.get_ledger()).len());
+}
+
+#[test]
+fn a_peer_that_trickles_or_repeats_its_parts_is_replaced() {
+    let fixture = build_fixture_with_open_payments();
+    for (delay_us, is_repeating) in [(1_000_000, false), (25_000_000, false), (0, true)] {
+        let (mut faulty_peer, mut first_parts) = (None, None);
+        let totals = load_snapshot_at_rate(&fixture.setup, 100_000, |_, sent| {
+            match fixture.source.store.handle_peer_request(&sent.request) {
+                PeerResponse::SnapshotParts(mut parts)
+                    if *faulty_peer.get_or_insert(sent.peer) == sent.peer =>
+                {
+                    parts.truncate(1);
+                    if is_repeating {
+                        parts = first_parts.get_or_insert(parts).clone();
+                    }
+                    (PeerResponse::SnapshotParts(parts), delay_us)
+                }
+                response => (response, 0),
+            }
+        });
+        assert!(totals.elapsed_us < 16_000_000, "delay_us = {delay_us}: {totals:?}");
+    }
+}
+
+/// Returns the height of the snapshot that `store` offers, and the ids of its parts.
+fn request_offer(store: &Store) -> (Height, Vec<PartId>) {
+    let response = store.handle_peer_request(&PeerRequest::SnapshotHead);
     let PeerResponse::SnapshotHead(Some(head)) = response else { panic!("{response:?}") };
     let offer: SnapshotOffer = borsh::from_slice(&head).unwrap();
     let builder = LedgerBuilder::new(offer.ledger).unwrap();
-    let request = PeerRequest::SnapshotParts(builder.iter_missing_parts().take(1).collect());
-    let has_part = |store: &Store| matches!(store.handle_peer_request(&request), PeerResponse::SnapshotParts(parts) if parts.len() == 1);
-    assert!(has_part(&source.store));
-    for _ in 0..60 {
-        (0..10).for_each(|_| chain.add_block(Vec::new()));
+    (offer.certified.header.height, builder.iter_missing_parts().collect())
+}
+
+fn has_part(store: &Store, id: PartId) -> bool {
+    store.handle_peer_request(&PeerRequest::SnapshotParts(vec![id]))
+        != PeerResponse::SnapshotParts(Vec::new())
+}
+
+#[test]
+fn a_peer_retains_its_snapshot_while_its_parts_are_requested_but_not_for_ever() {
+    let Fixture { mut chain, mut source, .. } = build_fixture_with_open_payments();
+    let mut add_heights = |source: &mut TestValidator, count| {
+        (0..count).for_each(|_| chain.add_block(Vec::new()));
         source.catch_up(&chain, true).unwrap();
-        assert!(
-            has_part(&source.store),
-            "the peer has dropped a snapshot that is being downloaded"
-        );
+    };
+    let (_, ids) = request_offer(&source.store);
+    add_heights(&mut source, 512);
+    assert!(!has_part(&source.store, ids[0]), "a snapshot without requests is retained");
+
+    let (_, ids) = request_offer(&source.store);
+    let mut age_heights = 0;
+    while has_part(&source.store, ids[0]) {
+        assert!(age_heights < 512 + 32 * ids.len(), "a snapshot is retained for ever");
+        add_heights(&mut source, 256);
+        age_heights += 256;
     }
+    assert!(age_heights >= 512 + 32 * ids.len(), "the peer has dropped a requested snapshot");
+}
+
+#[test]
+fn requests_make_a_peer_retain_few_snapshots() {
+    let Fixture { mut chain, mut source, .. } = build_fixture_with_open_payments();
+    let mut offered_heights = BTreeSet::new();
+    while chain.get_height() < 2000 {
+        let (height, ids) = request_offer(&source.store);
+        offered_heights.insert(height);
+        assert!(has_part(&source.store, *ids.last().unwrap()));
+        (0..OFFER_HEIGHTS).for_each(|_| chain.add_block(Vec::new()));
+        source.catch_up(&chain, true).unwrap();
+    }
+    assert_eq!(offered_heights.len(), 4, "{offered_heights:?}");
 }

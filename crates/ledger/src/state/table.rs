@@ -284,6 +284,16 @@ impl<T: Clone + BorshSerialize + BorshDeserialize> TableBuilder<T> {
             .then(|| self.chunks[index] = Some(slot))
     }
 
+    /// Adds the chunks of `other` that this outline has too. A top node commits to all rows of its chunk.
+    pub fn copy_chunks(&mut self, other: &Self) {
+        let slots = self.chunks.iter_mut().zip(&self.outline.top_nodes);
+        for ((slot, top_node), other_slot) in slots.zip(&other.chunks) {
+            if other_slot.as_ref().is_some_and(|x| x.get_top_node() == *top_node) {
+                slot.clone_from(other_slot);
+            }
+        }
+    }
+
     /// Iterates over the index and the top node of each chunk that has not been added.
     pub fn iter_missing_chunks(&self) -> impl Iterator<Item = (usize, Digest)> {
         self.outline.iter_chunks().filter(|(index, _)| self.chunks[*index].is_none())
