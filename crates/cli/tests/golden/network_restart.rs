@@ -62,7 +62,15 @@ fn check_continued_incident(
 ) {
     for (stage, expected) in STAGES.into_iter().zip(unconfirmed_validators) {
         let golden = extract_stage(version, stage);
+        let read_first_approval =
+            || fs::read(golden.test.get_path("cluster/restart/approval-0.bin"));
+        let released_approval = read_first_approval().ok();
         let plan = finish_restart(&golden, &format!("{RELEASED_INCIDENT} --attest-current"));
+        // Validator 3 has applied the released plan, so the others must approve no other.
+        assert_eq!(released_approval.is_some(), stage == "applied");
+        if let Some(expected) = released_approval {
+            assert!(read_first_approval().unwrap() == expected, "the plan has changed");
+        }
         assert_eq!(plan["intact_log_count"], 3);
         assert_eq!(plan["unconfirmed_history"]["validators"], expected, "{stage}");
         let approval = fs::read(golden.test.get_path("cluster/restart/approval-4.bin")).unwrap();

@@ -85,8 +85,9 @@ pub enum NetworkRestartError {
     )]
     UnprovenBase { base: Height, highest: Height, intact_count: usize, required_count: usize },
     #[error(
-        "this validator has executed height {executed}, but the reports prove only height {base}; \
-         add a receipt of its executed height to the directory"
+        "validator {validator} has executed height {executed}, but the reports prove only height \
+         {base}; add a receipt of height {executed} to the directory, or find a disk or a backup that \
+         holds the later blocks; pass --absent {validator} only if its report is false"
     )]
-    ExecutedAboveBase { executed: Height, base: Height },
+    ExecutedAboveBase { validator: ValidatorIndex, executed: Height, base: Height },
 }

@@ -158,7 +158,9 @@ pub fn advance_network_restart(
     if !missing.is_empty() {
         return Ok(RestartStep::AwaitingReports(missing));
     }
-    let plan = RestartPlan::from_reports(setup, &reports, &files.receipts, options)?;
+    let count_approvals = |tip| participant.collect_approvals(tip, files).get_signers().len();
+    let plan =
+        RestartPlan::from_reports(setup, &reports, &files.receipts, options, count_approvals)?;
     // Each release that can read this validator's report can then read its approval too.
     let version = decode_version(&files.reports[&setup.own_index]).unwrap_or(FORMAT_VERSION);
     let approval = participant.approve_plan(&plan)?;
@@ -272,9 +274,17 @@ impl Participant<'_> {
             missing_heights: self.replay.store.get_missing_heights(),
             lost_heights,
             tail: self.replay.tail.take().unwrap_or_default(),
-            receipt: receipts.iter().max_by_key(|receipt| receipt.header.height).copied(),
+            receipt: (receipts.iter().copied().chain(self.read_highest_certificate()))
+                .max_by_key(|receipt| receipt.header.height),
         };
         Ok(report.sign(self.setup))
+    }
+
+    /// A log may hold no notarization of its checkpoint, as after a catch-up from certificates.
+    fn read_highest_certificate(&self) -> Option<CertifiedHeader> {
+        let store = &self.replay.store;
+        let proof = store.get_header_proof(store.get_certified_height()).ok()??;
+        proof.follow_chain(&self.setup.network.id).ok()
     }
 
     /// Verifies the reports, and that the own one describes this log.
@@ -299,10 +309,6 @@ impl Participant<'_> {
 
     /// Closes the plan's rounds to this validator, and returns its approval.
     fn approve_plan(&mut self, plan: &RestartPlan) -> Result<Approval, NetworkRestartError> {
-        if self.executed.round > plan.base.round {
-            let (executed, base) = (self.executed.round, plan.base.round);
-            return Err(NetworkRestartError::ExecutedAboveBase { executed, base });
-        }
         let (tip, state) = (plan.get_tip(), &mut self.replay.restart);
         // The earlier approval stands, so this validator could not sign in the plan's first round.
         if state.first_signing_round > tip.round + 1 {
@@ -318,17 +324,25 @@ impl Participant<'_> {
         tip.get_vote_message(&self.setup.network.epoch_id)
     }
 
-    /// Returns the notarization of `tip`, or the number of valid approvals that it lacks.
-    fn combine_approvals(&self, tip: BlockId, files: &RestartFiles) -> Result<Notarization, usize> {
+    /// Returns the valid approvals of `tip`.
+    fn collect_approvals(&self, tip: BlockId, files: &RestartFiles) -> ShareSet {
         let (cryptography, message) = (&*self.setup.cryptography, self.get_vote_message(tip));
         let mut shares = ShareSet::default();
         for (&index, bytes) in &files.approvals {
-            if let Some(Approval { share, .. }) = decode_file(bytes)
+            if let Some(Approval { share, tip: approved_tip, .. }) = decode_file(bytes)
+                && approved_tip == tip
                 && cryptography.verify_share(index, &message, &share)
             {
                 shares.insert(index, share);
             }
         }
+        shares
+    }
+
+    /// Returns the notarization of `tip`, or the number of valid approvals that it lacks.
+    fn combine_approvals(&self, tip: BlockId, files: &RestartFiles) -> Result<Notarization, usize> {
+        let (cryptography, message) = (&*self.setup.cryptography, self.get_vote_message(tip));
+        let mut shares = self.collect_approvals(tip, files);
         let quorum = self.setup.network.bounds.quorum;
         let certificate = shares.combine(cryptography, &message, quorum, &mut MemberSet::default());
         let missing_count = quorum.saturating_sub(shares.get_signers().len());

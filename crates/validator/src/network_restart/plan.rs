@@ -1,5 +1,5 @@
-//! Chooses the block from which a network restarts. The choice depends only on the reports and
-//! the receipts, so all validators approve the same plan.
+//! Chooses the block from which a network restarts. The choice depends only on the exchanged files,
+//! so all validators approve the same plan.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,7 +8,8 @@ use std::{
 
 use pelham_crypto::ring::Tag;
 use pelham_types::{
-    BlockId, CertifiedHeader, FullBlock, Height, MemberSet, Network, Round, ValidatorIndex,
+    BlockId, BlockVersion, CertifiedHeader, FullBlock, Height, MemberSet, Network, Round,
+    ValidatorIndex,
 };
 
 use super::{
@@ -20,6 +21,8 @@ use crate::{ValidatorSetup, restart::BOUND_MARGIN_ROUNDS};
 
 /// Bounds the empty blocks that a report can add to a plan.
 const MAX_CLOSED_ROUNDS: Round = 1 << 16;
+/// The block version in the plans of releases 0.4.0 to 0.6.0. A report does not name its release.
+const EARLIER_BLOCK_VERSION: BlockVersion = BlockVersion::V3;
 
 type Reports = BTreeMap<ValidatorIndex, Report>;
 
@@ -42,11 +45,13 @@ pub struct RestartPlan {
 }
 
 impl RestartPlan {
+    /// `count_approvals` returns the number of valid approvals of a tip.
     pub(super) fn from_reports(
         setup: &ValidatorSetup,
         reports: &Reports,
         receipts: &[CertifiedHeader],
         options: &NetworkRestartOptions,
+        count_approvals: impl Fn(BlockId) -> usize,
     ) -> Result<Self, NetworkRestartError> {
         let network = &*setup.network;
         let reported_receipts = reports.values().filter_map(|report| report.receipt.as_ref());
@@ -72,6 +77,13 @@ impl RestartPlan {
             let (receipt, base) = (receipt.round, base.round);
             return Err(NetworkRestartError::ReceiptAboveBase { receipt, base });
         }
+        // That validator cannot undo its blocks, so all others must refuse the plan too.
+        if let Some((&validator, report)) =
+            reports.iter().find(|(_, report)| report.executed.round > base.round)
+        {
+            let (executed, base) = (report.executed.round, base.round);
+            return Err(NetworkRestartError::ExecutedAboveBase { validator, executed, base });
+        }
         // Every quorum includes one of any n - q + 1 validators.
         let required_count =
             network.epoch.validator_set.iter_validators().count() - network.bounds.quorum + 1;
@@ -87,7 +99,13 @@ impl RestartPlan {
                 required_count,
             });
         }
-        let blocks = build_empty_blocks(network, base, find_last_round(reports, highest)?);
+        let last_round = find_last_round(reports, highest)?;
+        let [current, earlier] = [BlockVersion::CURRENT, EARLIER_BLOCK_VERSION]
+            .map(|version| build_empty_blocks(network, version, base, last_round));
+        // A validator that has applied a plan approves no other, so the plan with more approvals stands.
+        let [current_count, earlier_count] =
+            [&current, &earlier].map(|x| count_approvals(get_tip(x)));
+        let blocks = if earlier_count >= current_count.max(1) { earlier } else { current };
         let unconfirmed = reports.iter().filter(|(_, x)| x.lost_heights.is_archive_unconfirmed);
         let unconfirmed_archives = unconfirmed.map(|(index, _)| *index).collect();
         Ok(Self {
@@ -102,8 +120,12 @@ impl RestartPlan {
 
     /// Returns the block that the approvals notarize. Validators sign again in the next round.
     pub fn get_tip(&self) -> BlockId {
-        self.blocks.last().expect("the margin is not zero").block.compute_id()
+        get_tip(&self.blocks)
     }
+}
+
+fn get_tip(blocks: &[Arc<FullBlock>]) -> BlockId {
+    blocks.last().expect("the margin is not zero").block.compute_id()
 }
 
 /// Returns the notarized blocks. Each is verified once, however many validators report it.
@@ -146,10 +168,16 @@ fn find_intact_logs(network: &Network, reports: &Reports) -> MemberSet {
     intact.into_keys().copied().collect()
 }
 
-fn build_empty_blocks(network: &Network, base: BlockId, last_round: Round) -> Vec<Arc<FullBlock>> {
+fn build_empty_blocks(
+    network: &Network,
+    version: BlockVersion,
+    base: BlockId,
+    last_round: Round,
+) -> Vec<Arc<FullBlock>> {
     let (member_count, mut parent) = (network.bounds.validator_count, base);
     let build_block = |_| {
-        let block = FullBlock::new(member_count, parent, Tag([0; 32]), Vec::new());
+        let mut block = FullBlock::new(member_count, parent, Tag([0; 32]), Vec::new());
+        block.block.batches_digest = version.hash_batches(&[]);
         parent = block.block.compute_id();
         Arc::new(block)
     };

@@ -74,7 +74,7 @@ pub(super) struct Report<Losses = LostHeights> {
     pub missing_heights: Range<Height>,
     pub lost_heights: Losses,
     pub tail: LogTail,
-    /// The highest receipt that the member presents.
+    /// The highest certificate in the member's receipts and in the validator's store.
     pub receipt: Option<CertifiedHeader>,
 }
 

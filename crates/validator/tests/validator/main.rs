@@ -3,6 +3,7 @@
 
 mod logs;
 mod migration;
+mod network_restart;
 mod restart;
 
 use std::sync::Arc;
