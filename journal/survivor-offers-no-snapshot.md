@@ -8,7 +8,6 @@
 
 **Tests.** `network_restart_continues_from_the_snapshot_of_one_surviving_disk` follows the manual up to a new transfer, and fails without the fix. `restarted_validator_offers_its_certified_checkpoint_as_a_snapshot` covers the store.
 
-**Still open.** A checkpoint without its own certificate is no snapshot, as when the validator stopped between a height's execution and its certificate. The store keeps no earlier ledger,
-and a snapshot has no header chain to a later certificate. `known_issue_checkpoint_without_its_own_certificate_is_no_snapshot` shows it.
+A checkpoint without its own certificate was [fixed later](bug-checkpoint-without-a-certificate.md).
 
 **Cost.** One read of a certificate slot at a start.

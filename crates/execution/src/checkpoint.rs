@@ -1,6 +1,6 @@
 //! The state that is saved atomically with the ID index.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_ledger::Ledger;
@@ -10,7 +10,7 @@ use pelham_storage::{
 use pelham_types::{BlockId, Height, Network, ValidatorIndex, wire};
 
 use crate::{
-    StoreError,
+    SnapshotHead, StoreError,
     error::Result,
     history::{CopyMap, Totals},
 };
@@ -53,6 +53,10 @@ pub struct SavedState {
     /// A copy of the totals in the last executed height's summary. `None` until a block is executed.
     #[borsh(skip)]
     pub totals: Option<Totals>,
+    /// The newest certified state, if the checkpoint's height has no certificate of its own. No other
+    /// validator may be left to certify one. The encoding ends with it, or omits it.
+    #[borsh(skip)]
+    pub earlier_snapshot: Option<Arc<SnapshotHead>>,
 }
 
 impl SavedState {
@@ -66,6 +70,7 @@ impl SavedState {
             min_certificate_count: 0,
             has_accumulator: true,
             totals: None,
+            earlier_snapshot: None,
         }
     }
 
@@ -74,7 +79,27 @@ impl SavedState {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        wire::to_bytes(&(FORMAT_VERSION, self, self.totals))
+        let mut bytes = wire::to_bytes(&(FORMAT_VERSION, self, self.totals));
+        if let Some(head) = &self.earlier_snapshot {
+            wire::append_value(
+                &mut bytes,
+                &(head.certified, head.ledger.subtract_parts(&self.ledger)),
+            );
+        }
+        bytes
+    }
+
+    fn decode_with_totals(mut bytes: &[u8]) -> io::Result<Self> {
+        let (state, totals): (Self, _) = BorshDeserialize::deserialize(&mut bytes)?;
+        let mut state = Self { totals, ..state };
+        if !bytes.is_empty() {
+            let (certified, partial) = borsh::from_slice(bytes)?;
+            let ledger = Ledger::complete_from_base(partial, &state.ledger).ok_or_else(|| {
+                io::Error::other("earlier_snapshot lacks a part, or has a false one")
+            })?;
+            state.earlier_snapshot = Some(Arc::new(SnapshotHead { certified, ledger }));
+        }
+        Ok(state)
     }
 
     fn decode_version_1(network: &Network, mut bytes: &[u8]) -> std::io::Result<Self> {
@@ -100,9 +125,7 @@ impl SavedState {
         let state = match found {
             1 => Self::decode_version_1(network, bytes),
             2 => borsh::from_slice(bytes),
-            3 | FORMAT_VERSION => {
-                borsh::from_slice(bytes).map(|(state, totals)| Self { totals, ..state })
-            }
+            3 | FORMAT_VERSION => Self::decode_with_totals(bytes),
             _ => {
                 let (file, expected) = (INDEX_NAME.into(), FORMAT_VERSION);
                 return Err(StorageError::UnsupportedVersion { file, found, expected }.into());

@@ -100,14 +100,14 @@ pub struct StoreJob {
 impl Executor {
     pub(crate) fn open(
         store: Arc<Store>,
-        state: SavedState,
+        mut state: SavedState,
         index: IdIndex,
         config: StoreConfig,
     ) -> Result<Self> {
         let writer_id = store.file_system.generate_salt();
         let history_writer = HistoryWriter::open(&store.history, &state, writer_id)?;
         // This reads a certificate, so a torn one must have been removed.
-        store.offer_checkpoint_snapshot(&state);
+        store.offer_checkpoint_snapshot(&mut state);
         Ok(Self {
             history_writer,
             epoch_number: store.network.epoch.get_number(),
@@ -187,7 +187,9 @@ impl Executor {
         self.checkpoint_segment_index = point.replay_position.get_segment_index();
         self.checkpoint_work = count_work(&self.state.ledger);
         self.is_checkpoint_due = false;
-        let (sealing_store, state) = (store.clone(), self.state.clone());
+        let (sealing_store, mut state) = (store.clone(), self.state.clone());
+        let head = store.snapshot_source.lock().head.clone();
+        state.earlier_snapshot = head.filter(|x| x.get_height() < state.get_executed_height());
         Ok(self.index.checkpoint_with_listener(
             move || {
                 let bytes = state.encode();

@@ -61,7 +61,7 @@ impl Store {
     }
 
     /// Returns `account` after the certified height. Returns `None` if it does not exist there, if
-    /// that height precedes rule version 4, or is below the checkpoint at which the store was opened.
+    /// that height precedes rule version 4, or its state is no longer in memory.
     pub fn get_account(&self, account: AccountId) -> Result<Option<CertifiedAccount>> {
         let height = self.get_certified_height();
         if let Some(block) = self.get_cached_block(height)
@@ -70,9 +70,9 @@ impl Store {
             let proof = self.detect_damage(|| self.load_header_proof(block.header))?;
             return Ok(accounts.prove_account(account, proof));
         }
-        let opened = self.opened_accounts.lock().clone();
-        let Some((_, mut accounts)) = opened.filter(|(x, _)| *x == height) else { return Ok(None) };
-        accounts.state_proof = self.get_state_proof(height)?;
+        let head = self.snapshot_source.lock().head.clone();
+        let Some(head) = head.filter(|head| head.get_height() == height) else { return Ok(None) };
+        let accounts = head.ledger.get_accounts(self.get_state_proof(height)?);
         Ok(self.get_header_proof(height)?.and_then(|proof| accounts.prove_account(account, proof)))
     }
 

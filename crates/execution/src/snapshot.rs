@@ -93,7 +93,7 @@ pub struct SnapshotInstaller {
 }
 
 impl SnapshotHead {
-    fn get_height(&self) -> Height {
+    pub(crate) fn get_height(&self) -> Height {
         self.certified.header.height
     }
 
@@ -182,13 +182,14 @@ impl SnapshotSource {
 }
 
 impl Store {
-    /// Makes the checkpoint `state` the snapshot once it has a certificate. A later height may get
-    /// none until the peers have loaded a snapshot.
-    pub(crate) fn offer_checkpoint_snapshot(&self, state: &SavedState) {
+    /// Makes the checkpoint `state` the snapshot once it has a certificate, and until then its earlier
+    /// snapshot. A later height may get none until the peers have loaded a snapshot.
+    pub(crate) fn offer_checkpoint_snapshot(&self, state: &mut SavedState) {
         let Some(header) = state.ledger.get_last_header().filter(|_| state.has_accumulator) else {
             return;
         };
         let mut source = self.snapshot_source.lock();
+        source.head = state.earlier_snapshot.take();
         source.add_ledger(state.ledger.clone());
         if let Ok(Some(certificate)) = self.history.read_certificate(header.height) {
             source.add_certificate(CertifiedHeader { header, certificate });

@@ -69,6 +69,30 @@ impl Ledger {
         PartialLedger { core: self.core.clone(), outlines: self.build_outlines(), parts }
     }
 
+    /// Returns the ledger without the parts that `base` has too.
+    pub fn subtract_parts(&self, base: &Self) -> PartialLedger {
+        let ids = self.list_part_ids().into_iter().filter(|id| !base.has_part(*id));
+        self.to_partial(ids.filter_map(|id| self.encode_part(id)).collect())
+    }
+
+    /// Reverses [`Self::subtract_parts`]. Returns `None` if a part is missing or false.
+    pub fn complete_from_base(partial: PartialLedger, base: &Self) -> Option<Self> {
+        let mut builder = LedgerBuilder::new(partial)?;
+        builder.accounts.copy_chunks(&base.accounts.0.to_builder());
+        builder.pages.copy_chunks(&base.open_payments.get_pages().to_builder());
+        builder.build_ledger()
+    }
+
+    fn has_part(&self, PartId { table, index, top_node }: PartId) -> bool {
+        let index = index as usize;
+        match table {
+            StateTable::Accounts => self.accounts.0.find_chunk(index, top_node).is_some(),
+            StateTable::OpenPayments => {
+                self.open_payments.get_pages().find_chunk(index, top_node).is_some()
+            }
+        }
+    }
+
     fn build_outlines(&self) -> [TableOutline; 2] {
         [self.accounts.0.build_outline(), self.open_payments.get_pages().build_outline()]
     }

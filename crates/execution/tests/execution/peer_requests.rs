@@ -113,3 +113,23 @@ fn restarted_validator_offers_its_certified_checkpoint_as_a_snapshot() {
     let store = crate::open_validator(&disk, &chain).unwrap().store;
     assert_eq!(store.handle_peer_request(&PeerRequest::SnapshotHead), expected);
 }
+
+#[test]
+fn restarted_validator_offers_the_certified_state_before_an_uncertified_checkpoint() {
+    let chain = crate::build_chain(23);
+    let (disk, mut validator) = crate::execute_chain(&chain.copy_prefix(20, 1), true);
+    let expected = validator.store.handle_peer_request(&PeerRequest::SnapshotHead);
+    let expected_account = validator.store.get_account(AccountId(1)).unwrap();
+    assert!(matches!(expected, PeerResponse::SnapshotHead(Some(_))) && expected_account.is_some());
+    for height in 21..=23 {
+        validator.execute_heights(&chain, height..=height, true).unwrap();
+        validator.write_checkpoint().unwrap();
+        disk.lose_power(height);
+        validator = crate::open_validator(&disk, &chain).unwrap();
+        assert_eq!(validator.store.handle_peer_request(&PeerRequest::SnapshotHead), expected);
+        assert_eq!(validator.store.get_account(AccountId(1)).unwrap(), expected_account);
+    }
+    validator.run_task(chain.certify_height(23)).unwrap();
+    assert_ne!(validator.store.handle_peer_request(&PeerRequest::SnapshotHead), expected);
+    assert_eq!(validator.store.get_account(AccountId(1)).unwrap().unwrap().proof.header.height, 23);
+}

@@ -135,6 +135,12 @@ impl<T: Clone + BorshSerialize> MerkleTable<T> {
         TableOutline { row_count: self.row_count as u32, top_nodes: self.list_top_nodes(None) }
     }
 
+    /// Returns a builder that has all chunks.
+    pub fn to_builder(&self) -> TableBuilder<T> {
+        let chunks = self.chunks.iter().cloned().map(Some).collect();
+        TableBuilder { outline: self.build_outline(), chunks }
+    }
+
     /// Returns the cells of the chunk at `index`, if it has `top_node`.
     pub fn find_chunk(&self, index: usize, top_node: Digest) -> Option<&[T]> {
         let slot = self.chunks.get(index).filter(|slot| slot.get_top_node() == top_node)?;

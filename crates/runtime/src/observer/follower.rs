@@ -187,8 +187,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the checkpoint's height is not certified")]
-    fn known_issue_checkpoint_without_its_own_certificate_proves_no_account() {
+    fn store_proves_accounts_after_a_crash_although_its_checkpoint_has_no_certificate() {
         expect_account_after_crash(|height| height % 10 == 5);
     }
 
