@@ -15,7 +15,7 @@ use twox_hash::XxHash3_64;
 use crate::{
     ArchivedFileSystem, MountCheck,
     backend::{create_damage_error, read_new_object},
-    catalog::Damage,
+    catalog::{CatalogEntry, Damage},
     concurrency::map_concurrently,
     generations::LogGeneration,
     object::{PART_BYTES, SegmentObjects, count_parts},
@@ -87,6 +87,10 @@ pub fn reserve_space(file_system: &ArchivedFileSystem) -> Result<()> {
     let bytes = std::iter::repeat_with(|| local.generate_salt().to_le_bytes()).flatten();
     let file = local.create_file(RESERVE_NAME, Access::Buffered).for_file(RESERVE_NAME)?;
     file.write_all_at(&Vec::from_iter(bytes.take(RESERVE_BYTES)), 0).for_file(RESERVE_NAME)
+}
+
+fn log_retention_failure(error: &StoreError) {
+    tracing::warn!("cannot update the local copies of archived open payments: {error}");
 }
 
 fn is_log(series: &Series) -> bool {
@@ -200,7 +204,7 @@ impl Archiver {
     }
 
     /// Moves the next sealed segments of `store` if the directory is too large. Returns whether any
-    /// segment has moved, in either direction.
+    /// segment has moved, in either direction, or the copies of open payments need a further call.
     pub fn move_segment(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
         let (sizes, catalog) =
             (measure_files(&*self.file_system.local)?, self.file_system.get_catalog());
@@ -208,15 +212,40 @@ impl Archiver {
         _ = self.file_system.report_damage(store);
         let is_move_due = sizes.values().sum::<u64>() > self.target_bytes
             || sizes.keys().any(|name| catalog.find_segment(name).is_some());
-        if is_move_due && self.free_store_space(store)? {
+        if is_move_due && self.move_store_segments(store, true)? {
             return Ok(true);
         }
-        Ok(self.recall_id_segment(store)?)
+        Ok(self.recall_id_segment(store)? || self.update_retained_payments(store, true))
     }
 
-    /// Calls [`Self::free_space`] for the open `store`.
+    /// Calls [`Self::free_space`] for the open `store` of a nearly full disk. [`Self::move_segment`] later
+    /// copies what open payments need from those segments.
     pub fn free_store_space(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
-        let result = self.move_oldest_segments(&store.count_sealed_segments()?, Some(store));
+        Ok(self.move_store_segments(store, false)? || self.update_retained_payments(store, false))
+    }
+
+    /// Calls [`Store::update_retained_payments`]. A failure stops no move, and the next call repeats it.
+    fn update_retained_payments(&self, store: &Store, may_grow: bool) -> bool {
+        let get_last_name = |x: &CatalogEntry| x.series.get_file_name(x.segment_count - 1);
+        let catalog = self.file_system.get_catalog();
+        let entries = catalog.entries.iter().filter(|entry| !is_id_file(&entry.series.name));
+        let result =
+            store.update_retained_payments(&Vec::from_iter(entries.map(get_last_name)), may_grow);
+        result.inspect_err(log_retention_failure).unwrap_or(false)
+    }
+
+    fn move_store_segments(
+        &mut self,
+        store: &Store,
+        must_retain_payments: bool,
+    ) -> std::result::Result<bool, StoreError> {
+        let retain_payments = |names: &[String]| {
+            if must_retain_payments {
+                _ = store.retain_open_payments(names).inspect_err(log_retention_failure);
+            }
+        };
+        let sealed_counts = store.count_sealed_segments()?;
+        let result = self.move_oldest_segments(&sealed_counts, Some(store), retain_payments);
         _ = self.file_system.report_damage(store);
         if !matches!(result, Ok(false)) {
             store.close_segments();
@@ -230,14 +259,16 @@ impl Archiver {
     /// The segments are the oldest of the series that has the most sealed data. So the small files
     /// that locate a transfer stay local for the longest time.
     pub fn free_space(&mut self, sealed_counts: &SealedCounts) -> Result<bool> {
-        self.move_oldest_segments(sealed_counts, None)
+        self.move_oldest_segments(sealed_counts, None, |_| ())
     }
 
     /// Only an open `store` can verify a segment of the history. Without one it becomes suspect.
+    /// `prepare_move` gets the names of the segments while they are still local.
     fn move_oldest_segments(
         &mut self,
         sealed_counts: &SealedCounts,
         store: Option<&Store>,
+        prepare_move: impl FnOnce(&[String]),
     ) -> Result<bool> {
         let (sizes, catalog) =
             (measure_files(&*self.file_system.local)?, self.file_system.get_catalog());
@@ -261,11 +292,9 @@ impl Archiver {
         let excess_bytes = sizes.values().sum::<u64>().saturating_sub(self.target_bytes);
         let excess_count = excess_bytes / (sealed_bytes / indexes.len() as u64).max(1);
         let count = (excess_count + 1).min(self.max_upload_count.into()) as u32;
-        self.move_sealed_segments(
-            series,
-            indexes.start..indexes.end.min(indexes.start + count),
-            store,
-        )?;
+        let indexes = indexes.start..indexes.end.min(indexes.start + count);
+        prepare_move(&Vec::from_iter(indexes.clone().map(|index| series.get_file_name(index))));
+        self.move_sealed_segments(series, indexes, store)?;
         Ok(true)
     }
 

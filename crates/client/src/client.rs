@@ -14,8 +14,8 @@ use tokio::{
 };
 
 use crate::{
-    CertifiedBlock, CertifiedEntry, HeaderCache, KeyError, KeyLoader, LinkedTransfers, Lookup,
-    PayloadResult, PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics,
+    CertifiedBlock, CertifiedEntry, Cursor, HeaderCache, KeyError, KeyLoader, LinkedTransfers,
+    Lookup, PayloadResult, PendingTransfer, ReadError, ReadOptions, ResultHandler, Statistics,
     StreamOptions, SubmitError, Transfer, TransferContent, TransferResult, TransferStream, action,
     completion::CompletionTracker,
     endpoint::Endpoint,
@@ -438,6 +438,16 @@ impl Client {
         options: ReadOptions,
     ) -> Result<CertifiedBlock, ReadError> {
         self.reader.get_block(height, options).await
+    }
+
+    /// Returns the entry at `cursor`, and fails if there is none. Unlike [`Self::get_block`], it needs no
+    /// archive for an open payment.
+    pub async fn get_entry_at(
+        &self,
+        cursor: Cursor,
+        options: ReadOptions,
+    ) -> Result<CertifiedEntry, ReadError> {
+        Ok(self.reader.get_entries_at(&[cursor], options.validator).await?.swap_remove(0))
     }
 
     /// Returns the payload of an entry in which this member is the debtor or the creditor.

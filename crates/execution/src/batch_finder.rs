@@ -83,7 +83,7 @@ impl<'a> BatchFinder<'a> {
     }
 
     /// Returns the batch `id` of the block at `height`, and its sequence number.
-    fn find_executed(
+    pub fn find_executed(
         &mut self,
         height: Height,
         id: &BatchId,

@@ -2,6 +2,7 @@
 
 use std::{num::NonZeroU8, ops::Range, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::merkle::MerkleTree;
 use pelham_ledger::{Accounts, Execution, Ledger};
 use pelham_types::{
@@ -59,7 +60,7 @@ impl ExecutedBundle {
 }
 
 /// What is needed to fetch and verify a bundle's concatenated payloads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PayloadCommitment {
     /// The bundle's digest.
     pub digest: Digest,

@@ -400,6 +400,7 @@ impl Executor {
         *self.store.ledger_time.lock() = ledger.get_time();
         self.store.progress.lock().unauthorized_bundle_count += execution.unauthorized_bundle_count;
         self.store.snapshot_source.lock().add_ledger(ledger.clone());
+        *self.store.ledger.lock() = ledger.clone();
         self.state.ledger = ledger;
         self.recent_batches.record_block(header.height, executed_batches);
         self.index.commit_staged(new_ids)?;

@@ -14,6 +14,7 @@
 //!   its finalization. Only *committing* it changes the index, the files and what reads return.
 //! - The [`Scrubber`] finds damaged heights, the [`DamageReport`] lists them, and the
 //!   [`HistoryFetcher`] replaces them like those below a snapshot.
+//! - What open payments need from archived segments is [retained](Store::retain_open_payments) locally.
 //! - A *certified* height has been executed here, and it or a later executed height has a
 //!   certificate. Reads for clients never go above it.
 //!
@@ -59,6 +60,7 @@ mod receipts;
 mod recent_batches;
 mod repair;
 mod replay;
+mod retained;
 mod scrubber;
 mod sealing;
 mod slices;
@@ -89,6 +91,7 @@ pub use pending::PendingData;
 pub use progress::ExecutionProgress;
 pub use rebuild::{discard_store, recover_log};
 pub use repair::{CHUNK_LOG_NAMES, ChunkRepair, MissingBatch, RepairedBatch};
+pub use retained::LocatedEntry;
 pub use scrubber::{SCRUB_STEPS_PER_SECOND, ScrubContext, Scrubber};
 pub use sealing::{SealedCounts, read_sealed_counts};
 pub use slices::ChunkCaches;

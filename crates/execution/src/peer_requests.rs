@@ -122,7 +122,10 @@ impl Store {
             if !finder.budget.try_start_item() {
                 break;
             }
-            let chunks = finder.read_chunks(group[0].height, &group[0].batch)?;
+            let chunks = match self.retained.read_chunks(group, &mut finder.budget) {
+                Some(chunks) => chunks,
+                None => finder.read_chunks(group[0].height, &group[0].batch)?,
+            };
             for address in group {
                 let chunk = chunks.get(usize::from(address.bundle_index));
                 if !budget.try_add_item(&chunk) {

@@ -25,6 +25,7 @@ use crate::{
     open::StoreFiles,
     open_store_with_config, overflow,
     repair::Repair,
+    retained,
 };
 
 /// The number of links of the ID chain in one read.
@@ -132,6 +133,7 @@ pub(crate) fn discard_ledger(file_system: &dyn FileSystem) -> pelham_storage::Re
             || SegmentedFile::owns_file(ID_CHAIN_NAME, name)
             || IdIndex::owns_file(INDEX_NAME, name)
             || SegmentHeights::owns_file(name)
+            || retained::owns_file(name)
             || [overflow::FILE_NAME, FETCHED_CERTIFICATES_NAME].contains(&name)
             || name.strip_suffix(".copy").unwrap_or(name) == REPORT_NAME
     })

@@ -2,7 +2,7 @@
 //!
 //! The ID index gives the sequence number, the summaries give its height, and that height's entry
 //! table gives the entry with its Merkle path. Only a block that release 0.1.0 executed has no
-//! table, and is rebuilt.
+//! table, and is rebuilt. The [retained](crate::retained) entries of open payments need no history.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ use pelham_types::{
 };
 
 use crate::{
-    Store,
+    LocatedEntry, Store,
     error::Result,
     history::{BlockSummary, GROUP_ENTRIES},
 };
@@ -108,12 +108,17 @@ impl Store {
         }))
     }
 
-    /// Proves those of `sequences` that are in the same block as the first, and returns their
+    /// Proves the first of `sequences` and some that follow it in the same block, and returns their
     /// number too. `sequences` are distinct results of [`Self::find_sequences`], in ascending order.
     ///
     /// # Panics
     /// If `sequences` is empty.
     pub fn prove_leading_entries(&self, sequences: &[u64]) -> Result<(BlockEntries, usize)> {
+        if let Some((height, positions)) = self.retained.find_positions(sequences)
+            && let Some(entries) = self.retained.prove_entries(height, &positions)
+        {
+            return Ok((entries, positions.len()));
+        }
         self.detect_damage(|| {
             let summary = self.find_summary(sequences[0])?;
             let sequences = sequences.iter().take_while(|x| **x < summary.totals.entry_count);
@@ -127,11 +132,34 @@ impl Store {
     /// is not certified, or lacks one of them.
     pub fn prove_entries(&self, height: Height, positions: &[u32]) -> Result<Option<BlockEntries>> {
         let entries = self.read_if_certified(height, || {
+            if let Some(entries) = self.retained.prove_entries(height, positions) {
+                return Ok(Some(entries));
+            }
             let summary = self.history.read_summary(height)?;
             let is_valid = positions.iter().all(|x| *x < summary.header.entry_count);
             is_valid.then(|| self.prove_positions(&summary, positions)).transpose()
         });
         Ok(entries?.flatten())
+    }
+
+    /// Returns the entries at `positions` of the block at `height` with the locations of their payloads,
+    /// or `None` if that is not certified. A derived or absent entry is `None`.
+    pub fn locate_entries(
+        &self,
+        height: Height,
+        positions: &[u32],
+    ) -> Result<Option<Vec<Option<LocatedEntry>>>> {
+        self.read_if_certified(height, || {
+            if let Some(entries) = self.retained.locate_entries(height, positions) {
+                return Ok(entries.into_iter().map(Some).collect());
+            }
+            let block = self.load_block(height)?;
+            let locate_entry = |position: &u32| {
+                let (commitment, range) = block.locate_payload(*position)?;
+                Some((block.entries[*position as usize], commitment, range))
+            };
+            Ok(positions.iter().map(locate_entry).collect())
+        })
     }
 
     fn prove_positions(&self, summary: &BlockSummary, positions: &[u32]) -> Result<BlockEntries> {
@@ -163,7 +191,7 @@ impl Store {
 }
 
 /// Returns the runs of consecutive `positions`.
-fn join_positions(positions: &[u32]) -> impl Iterator<Item = Range<u32>> {
+pub(crate) fn join_positions(positions: &[u32]) -> impl Iterator<Item = Range<u32>> {
     let runs = positions.chunk_by(|first, second| first + 1 == *second);
     runs.map(|run| run[0]..run[run.len() - 1] + 1)
 }

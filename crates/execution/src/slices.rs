@@ -69,7 +69,7 @@ impl ChunkCaches {
 
     /// Answers `queries` if all their batches are cached. Never waits for the disk.
     pub fn get_cached_slices(&self, queries: &[SliceQuery]) -> Option<PeerResponse> {
-        select_slices(queries, |address| self.get_chunks(address).map(Some).ok_or(())).ok()
+        select_slices(queries, |group| self.get_chunks(&group[0].address).map(Some).ok_or(())).ok()
     }
 
     /// Returns the result of `work`, and the number of batches that its slices needed from the log.
@@ -101,7 +101,8 @@ impl ChunkCaches {
 impl Store {
     pub(crate) fn read_slices(&self, queries: &[SliceQuery]) -> Result<PeerResponse, StoreError> {
         let mut finder = BatchFinder::new(self);
-        select_slices(queries, |address| {
+        select_slices(queries, |group| {
+            let address = &group[0].address;
             if let Some(chunks) = self.chunk_caches.get_chunks(address) {
                 return Ok(Some(chunks));
             }
@@ -109,6 +110,10 @@ impl Store {
                 return Ok(None);
             }
             MISS_COUNT.set(MISS_COUNT.get() + 1);
+            let addresses = group.iter().map(|query| &query.address);
+            if let Some(chunks) = self.retained.read_chunks(addresses, &mut finder.budget) {
+                return Ok(Some(chunks.into_iter().map(|chunk| chunk.data).collect()));
+            }
             let absence_key = self.chunk_caches.get_absence_key(address);
             let is_executed = address.height <= self.get_executed_height();
             let chunks = finder.read_chunks(address.height, &address.batch)?;
@@ -134,10 +139,10 @@ fn insert_chunks(
 }
 
 /// Returns `Unavailable` if `queries` exceed the limits of a request. The response ends at the first
-/// batch for which `find_chunks` returns `None`.
+/// batch for whose queries `find_chunks` returns `None`.
 fn select_slices<Error>(
     queries: &[SliceQuery],
-    mut find_chunks: impl FnMut(&BundleAddress) -> Result<Option<BatchChunks>, Error>,
+    mut find_chunks: impl FnMut(&[SliceQuery]) -> Result<Option<BatchChunks>, Error>,
 ) -> Result<PeerResponse, Error> {
     let total_bytes: usize = queries.iter().map(count_slice_bytes).sum();
     if queries.len() > MAX_PAGE_PAYLOADS || total_bytes > MAX_RESPONSE_BYTES {
@@ -145,7 +150,7 @@ fn select_slices<Error>(
     }
     let mut slices = Vec::with_capacity(queries.len());
     for group in queries.chunk_by(|left, right| left.address.batch == right.address.batch) {
-        let Some(chunks) = find_chunks(&group[0].address)? else { break };
+        let Some(chunks) = find_chunks(group)? else { break };
         slices.extend(group.iter().map(|query| select_slice(&chunks, query)));
     }
     Ok(PeerResponse::Slices(slices))

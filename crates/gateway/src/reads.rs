@@ -301,16 +301,19 @@ impl Gateway {
         let mut locations = Vec::with_capacity(cursors.len());
         let configuration = self.store.get_configuration();
         for group in cursors.chunk_by(|first, second| first.height == second.height) {
-            let block = self.state.require_certified(self.store.get_block(group[0].height))?;
-            for Cursor { height, position } in group {
-                (block.entries.get(*position as usize))
-                    .filter(|entry| !entry.is_derived() && configuration.may_read_payload(member, entry))
+            let positions = Vec::from_iter(group.iter().map(|cursor| cursor.position));
+            let entries = self.store.locate_entries(group[0].height, &positions);
+            for (Cursor { height, position }, located) in
+                group.iter().zip(self.state.require_certified(entries)?)
+            {
+                let located = located
+                    .filter(|(entry, ..)| configuration.may_read_payload(member, entry))
                     .ok_or_else(|| {
                         Refusal::Invalid(format!(
                             "member {member} has no transfer at height {height}, position {position}"
                         ))
                     })?;
-                locations.extend(PayloadLocation::new(&block, *position));
+                locations.push(located.into());
             }
         }
         let total_bytes = count_payload_bytes(&locations);

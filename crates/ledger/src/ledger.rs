@@ -10,7 +10,7 @@ use pelham_crypto::merkle::MerkleTree;
 use pelham_types::{
     AccountId, Batch, BlockId, BlockVersion, BucketCounts, Configuration, Digest, Entry, FullBlock,
     Header, Height, LedgerState, LedgerTime, Network, Outcome, Position, RuleVersion, StateProof,
-    get_latest_rule_version,
+    client_protocol::Cursor, get_latest_rule_version,
 };
 
 use crate::{
@@ -252,6 +252,11 @@ impl Ledger {
     /// Returns the number of reserved and queued payments.
     pub fn count_open_payments(&self) -> u64 {
         self.accounts.0.iter_cells().map(|account| u64::from(account.open_payment_count)).sum()
+    }
+
+    /// Iterates over the cursors of the open payments' first entries from `start` on, in ascending order.
+    pub fn iter_open_cursors(&self, start: Cursor) -> impl Iterator<Item = Cursor> {
+        self.open_payments.iter_payments_from(start).map(|payment| payment.first_entry)
     }
 
     /// Returns whether the reserved amounts are those of the open payments, and within the booked

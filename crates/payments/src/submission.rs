@@ -20,7 +20,7 @@ use pelham_client::{
     ReadOptions, SubmitError, Transfer, TransferContent, TransferResult,
 };
 use pelham_iso20022::IdElement;
-use pelham_types::{AccountId, Configuration, Header, Height, IdElements, Kind, TransferId};
+use pelham_types::{AccountId, Configuration, Entry, Header, Height, IdElements, Kind, TransferId};
 use tokio::{
     sync::{OnceCell, Semaphore},
     task::coop::cooperative,
@@ -53,6 +53,8 @@ const MAX_LATE_LOOKUPS: usize = 128;
 const LATE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest wait for the ledger's time to reach a start that the local clock has passed.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
+/// The wait for a block, after which an entry of it is requested alone.
+const SINGLE_ENTRY_DELAY: Duration = Duration::from_secs(1);
 const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The debtor and the id of the member's entries in one block, by position.
@@ -103,7 +105,7 @@ pub struct Submission {
 struct ReadState {
     /// Closed after a failed read, so that the queued ones do not each wait for their timeout.
     permits: Semaphore,
-    /// The same for [`Ledger::find_late_completion`].
+    /// The same for [`Ledger::find_late_completion`] and the entries of late blocks.
     late_permits: Semaphore,
     content_queue: ContentQueue,
     block_ids: Mutex<HashMap<Height, Arc<OnceCell<BlockIds>>>>,
@@ -462,6 +464,15 @@ impl Submission {
             .collect())
     }
 
+    /// Reads the entry at `location` once its block is late. An open payment's entry is never only in the
+    /// archive, but its block may be. Only the block can prove an absence.
+    async fn read_single_entry(&self, location: Cursor) -> Option<Entry> {
+        sleep(SINGLE_ENTRY_DELAY).await;
+        let _permit = self.get_reads().late_permits.acquire().await.ok()?;
+        let read = || self.get_client().get_entry_at(location, ReadOptions::default());
+        Some(*retry_timeouts(&read).await.ok()?.get_entry())
+    }
+
     async fn poll_time(&self, time_ms: u64) -> Result<(), Unavailable> {
         let mut known = self.get_reads().recent_header.lock().await;
         while known.is_none_or(|header| header.time_ms < time_ms) {
@@ -606,9 +617,17 @@ impl Ledger for Submission {
         }
         let cell =
             Arc::clone(self.get_reads().block_ids.lock().entry(location.height).or_default());
-        let ids = cell.get_or_try_init(|| self.read_block_ids(location.height)).await?;
-        match ids.get(&location.position) {
-            Some(&(debtor, id)) => self.find_entry(debtor, id, 0).await,
+        let key = tokio::select! {
+            biased;
+            ids = cell.get_or_try_init(|| self.read_block_ids(location.height)) => {
+                ids?.get(&location.position).copied()
+            }
+            Some(entry) = Box::pin(self.read_single_entry(location)) => {
+                entry.has_party(self.get_member()).then_some((entry.debtor, entry.instruction.id))
+            }
+        };
+        match key {
+            Some((debtor, id)) => self.find_entry(debtor, id, 0).await,
             None => Ok(None),
         }
     }

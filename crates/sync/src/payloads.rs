@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pelham_crypto::erasure::{EncodedData, ErasureCode, SliceLocation};
-use pelham_execution::{ExecutedBlock, PayloadCommitment};
+use pelham_execution::{ExecutedBlock, LocatedEntry, PayloadCommitment};
 use pelham_types::{
     BatchId, HashedBatch, Height, Instruction, MemberSet, Network, ValidatorIndex,
     client_protocol::{PayloadResult, split_payload_requests},
@@ -62,6 +62,12 @@ struct BundleRead {
 struct SliceRead(Arc<[BundleRead]>);
 
 type Slices = Vec<(ValidatorIndex, Bytes)>;
+
+impl From<LocatedEntry> for PayloadLocation {
+    fn from((entry, bundle, range): LocatedEntry) -> Self {
+        Self { bundle, range, instruction: entry.instruction }
+    }
+}
 
 impl PayloadLocation {
     /// Returns the location of the entry at `position` of `block`, if there is one.

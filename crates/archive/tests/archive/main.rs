@@ -10,6 +10,7 @@ mod importing;
 mod known_issues;
 mod late_archive;
 mod moving;
+mod open_payments;
 mod remote;
 mod restoring;
 mod s3_settings;

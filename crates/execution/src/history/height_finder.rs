@@ -47,9 +47,13 @@ impl HeightFinder {
             .and_then(|bounds| interpolate_summary(history, sequence, bounds))
         {
             Some(summary) => summary,
-            None => history
-                .find_first_summary(1..last_height + 1, |x| x.totals.entry_count > sequence)?
-                .ok_or_else(|| create_damage_error(SUMMARIES_NAME, last_height))?,
+            None => {
+                let is_reached = |x: &BlockSummary| x.totals.entry_count > sequence;
+                let (first, failure) = history.search_summaries(1..last_height + 1, is_reached)?;
+                first.filter(|x| x.get_first_sequence() <= sequence).ok_or_else(|| {
+                    failure.unwrap_or_else(|| create_damage_error(SUMMARIES_NAME, last_height))
+                })?
+            }
         };
         if last_height - lower.map_or(0, |(_, height)| height) > last_height / TARGET_SAMPLE_COUNT {
             let mut samples = self.samples.lock();

@@ -382,15 +382,26 @@ impl History {
 
     /// Returns the first summary in `heights` that satisfies `is_reached`, which must hold for all
     /// later ones too.
+    pub fn find_first_summary(
+        &self,
+        heights: Range<Height>,
+        is_reached: impl Fn(&BlockSummary) -> bool,
+    ) -> Result<Option<BlockSummary>> {
+        let (first, failure) = self.search_summaries(heights, is_reached)?;
+        failure.map_or(Ok(first), Err)
+    }
+
+    /// Like [`Self::find_first_summary`], but assumes that the result follows each summary that the archive
+    /// fails to provide. It returns that failure too, unless a later summary has confirmed the assumption.
     ///
     /// It searches backward from the end in aligned, growing steps. So it reads nothing that is over
     /// four times as old as the result, and different searches read the same old summaries.
-    pub fn find_first_summary(
+    fn search_summaries(
         &self,
         mut heights: Range<Height>,
         is_reached: impl Fn(&BlockSummary) -> bool,
-    ) -> Result<Option<BlockSummary>> {
-        let mut first = None;
+    ) -> Result<(Option<BlockSummary>, Option<StorageError>)> {
+        let (mut first, mut failure) = (None, None);
         let (mut step, mut is_bracketed) = (1, false);
         let missing = self.get_missing_heights();
         while !heights.is_empty() {
@@ -403,13 +414,17 @@ impl History {
                 middle = nearest.find(|height| heights.contains(height)).unwrap_or(middle);
             }
             step = step.saturating_mul(2);
-            let summary = self.read_summary(middle)?;
-            match is_reached(&summary) {
-                true => (first, heights.end) = (Some(summary), middle),
-                false => (is_bracketed, heights.start) = (true, middle + 1),
+            match self.read_summary(middle) {
+                Ok(summary) if is_reached(&summary) => {
+                    (first, heights.end) = (Some(summary), middle)
+                }
+                Err(error) if error.is_damage() || !matches!(error, StorageError::Archive(_)) => {
+                    return Err(error);
+                }
+                result => (is_bracketed, heights.start, failure) = (true, middle + 1, result.err()),
             }
         }
-        Ok(first)
+        Ok((first, failure))
     }
 
     pub fn sync_files(&self) -> Result<()> {

@@ -1,7 +1,7 @@
 //! The registrations of releases 0.3.0 to 0.6.0. All ids and codes here are stored formats.
 //!
 //! A registration is a record whose currency code states the element. Since 0.4.0, the id of a further
-//! record, its *summary*, repeats that, so that the member itself needs no archive.
+//! record, its *summary*, repeats that, so that no member needs the archive for it.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -43,9 +43,7 @@ pub(crate) async fn find_element(
     }
     let read_element = || async {
         wait_for_cut_over(submission).await?;
-        if debtor == submission.get_member()
-            && let Some((element, _)) = find_summary(submission, type_name).await?
-        {
+        if let Some((element, _)) = find_summary(submission, debtor, type_name).await? {
             return Ok(Some(element));
         }
         let entry = submission.find_entry(debtor, id, 0).await?;
@@ -67,21 +65,30 @@ pub(crate) fn get_known_element(submission: &Submission, type_name: &str) -> Opt
 pub(super) async fn has_only_registered_messages(
     submission: &Submission,
 ) -> Result<bool, Unavailable> {
-    let summaries = try_join_all(CREDIT_TRANSFER_TYPES.map(|name| find_summary(submission, name)));
+    let member = submission.get_member();
+    let summaries =
+        try_join_all(CREDIT_TRANSFER_TYPES.map(|name| find_summary(submission, member, name)));
     Ok(summaries.await?.into_iter().flatten().any(|(_, history)| history != HISTORY_WITH_MESSAGES))
 }
 
-/// Returns the element and the history in the member's summary for `type_name`.
+/// Returns the element and the history in the summary of `debtor` for `type_name`.
 async fn find_summary(
     submission: &Submission,
+    debtor: AccountId,
     type_name: &str,
 ) -> Result<Option<(IdElement, u8)>, Unavailable> {
     let mut reads = Vec::new();
     for element in IdElement::ALL {
         for history in 0..=HISTORY_WITH_MESSAGES {
             let key = (type_name, element as u8, history);
-            let read = has_entry(submission, derive_custom_id("pelham/registration/summary", &key));
-            reads.push(async move { Ok(read.await?.then_some((element, history))) });
+            let id = derive_custom_id("pelham/registration/summary", &key);
+            reads.push(async move {
+                let is_present = match debtor == submission.get_member() {
+                    true => has_entry(submission, id).await?,
+                    false => submission.list_debtors(id).await?.contains(&debtor),
+                };
+                Ok(is_present.then_some((element, history)))
+            });
         }
     }
     Ok(try_join_all(reads).await?.into_iter().flatten().next())
