@@ -7,7 +7,7 @@ and named that member's indirect participant. The creditor got ACSC, while the r
 | --- | --- | --- |
 | a pacs.028 | only answers searched all members | it shares that search |
 | a pacs.002 without `OrgnlMsgNmId`, or with a decoy `UETR` | a payment counted only if its own search succeeded, and its debtor can make that fail | a forwarded reservation with a stated id counts, whatever its other values |
-| a pacs.002 that repeats the message's `ClrSysRef` | a location replaces the search | a forwarded reservation with a location in `ClrSysRef` is withheld |
+| a pacs.002 that repeats the message's `ClrSysRef` | a location replaces the search | a reservation with that `ClrSysRef` [counts as a match](bug-own-clearing-reference-after-a-move.md) |
 
 **The search is slow.** With 120 accounts, on a machine with a load average of over 100, it answered about 22 payments a second: 2,487 of 3,000 instant payments expired. With the member in `InstdAgt`, all took 0.6 s.
 Every answer to an indirect participant made that search. So that part is undone: a reservation whose sender the directory has only for other members is withheld again, and an answer to a sender searches only the members of its periods.

@@ -19,7 +19,7 @@
 | let returns follow tombstones | a mistaken entry would let a return select another member's payment with the same references. A return after an undated move still needs `InstdAgt` |
 
 **A hole that the tombstones would have widened**, found in a review of this change. A former member may name the bank as its sender. It could reserve a payment with a settled one's id, and make the search of its own payments fail, so that the answer or a pacs.028 got the other payment's ACSC. That already worked after a dated move.
-Such a reservation now counts as a match like a forwarded one, and is withheld if its `ClrSysRef` has the form of a location. Tests: `a_former_member_of_the_sender_gets_no_status_of_the_current_members_payment` and `a_sender_with_several_members_must_state_no_location`.
+Such a reservation now counts as a match like a forwarded one, [also if the answer repeats its `ClrSysRef`](bug-own-clearing-reference-after-a-move.md). Test: `a_former_member_of_the_sender_gets_no_status_of_the_current_members_payment`.
 
 **Cost.** About 30 bytes for each identifier and former member, up to 16,384 of them. A message to a removed bank needs a new id after its CNOR. A former member can still name that bank as its sender, as after a dated move; an answer that matches payments of both members gets PDNG.
 

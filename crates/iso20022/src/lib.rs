@@ -49,7 +49,7 @@ pub use message_type::CREDIT_TRANSFER_TYPES;
 pub use notice::Notice;
 pub use original::OriginalPayment;
 pub use parties::Parties;
-pub use payload_check::{CheckedPayload, Contradiction, PayloadContext, list_debtor_members};
+pub use payload_check::{CheckedPayload, Contradiction, PayloadContext, StatedOrigin};
 pub use payment::{Payment, parse_positive_amount};
 pub use reason::{Reason, Rejection};
 pub use references::{

@@ -6,10 +6,11 @@
 //! Nothing in an entry tells which release sent it. So a payload is refused only for a value that a creditor could
 //! act on, and not for every rule that a new message must keep.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use pelham_types::{
     AccountId, Configuration, Entry, Kind, Outcome, Role,
+    client_protocol::Cursor,
     input::{Notation, parse_amount},
 };
 
@@ -191,25 +192,33 @@ impl PayloadContext<'_> {
 
     fn check_sender(&self, envelope: &Envelope, element: Node) -> Result<(), Contradiction> {
         let agents = parse_agents(envelope, element).ok_or(Contradiction::Structure)?;
-        // An answer that repeats this as a location would select a payment of the debtor's bank.
-        let location = find_text(element, "PmtId/ClrSysRef").and_then(|x| parse_location(&x));
-        let is_misdirected = agents.misdirects_answer(self.configuration, self.entry)
-            || (location.is_some() && agents.is_forwarded(self.configuration, self.entry));
+        let is_misdirected = agents.misdirects_answer(self.configuration, self.entry);
         if is_misdirected { Err(Contradiction::Sender) } else { Ok(()) }
     }
 }
 
-/// Returns each member that a sender or the debtor's bank in the message `payload` may stand for.
-pub fn list_debtor_members(configuration: &Configuration, payload: &[u8]) -> Vec<AccountId> {
-    let list_members = || {
+/// The values of a payload that decide whose payment an answer selects, if it repeats them.
+#[derive(Debug, Default)]
+pub struct StatedOrigin {
+    /// Each member that a sender or the debtor's bank may stand for.
+    pub members: BTreeSet<AccountId>,
+    /// The debtor's own `PmtId/ClrSysRef`, if it has the form of a location.
+    pub location: Option<Cursor>,
+}
+
+impl StatedOrigin {
+    /// Reads the first transaction of the message in `payload`.
+    pub fn parse(configuration: &Configuration, payload: &[u8]) -> Option<Self> {
         let message = extract_message(payload)?;
         let text = decode_text(&message).ok()?;
         let document = Document::parse(&text).ok()?;
         let envelope = Envelope::locate_parts(&document).ok()?;
-        let agents = parse_agents(&envelope, *envelope.list_transactions().first()?)?;
-        Some(Vec::from_iter(agents.list_debtor_members(configuration)))
-    };
-    list_members().unwrap_or_default()
+        let element = *envelope.list_transactions().first()?;
+        Some(Self {
+            members: parse_agents(&envelope, element)?.list_debtor_members(configuration),
+            location: find_text(element, "PmtId/ClrSysRef").and_then(|x| parse_location(&x)),
+        })
+    }
 }
 
 fn parse_agents(envelope: &Envelope, element: Node) -> Option<Agents> {

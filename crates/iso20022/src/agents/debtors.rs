@@ -33,11 +33,6 @@ impl Agents {
         })
     }
 
-    /// Returns whether a sender or the debtor's bank of this payment may stand for another member than that of `entry`.
-    pub fn is_forwarded(&self, configuration: &Configuration, entry: &Entry) -> bool {
-        self.list_debtor_members(configuration).iter().any(|member| *member != entry.debtor)
-    }
-
     /// Returns each member that this payment's senders or its debtor's bank may stand for.
     pub fn list_debtor_members(&self, configuration: &Configuration) -> BTreeSet<AccountId> {
         let agents = self.senders.iter().chain(&self.debtor);

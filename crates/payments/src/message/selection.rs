@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 use futures_util::future::try_join_all;
 use pelham_client::{CertifiedEntry, PayloadResult, TransferContent};
 use pelham_iso20022::{
-    CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, StatusQuery,
-    camt053::Booking, format_ledger_reference, list_debtor_members,
+    CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, StatedOrigin,
+    StatusQuery, camt053::Booking, format_ledger_reference,
 };
 use pelham_types::{AccountId, Outcome, Role};
 
@@ -52,10 +52,13 @@ pub(crate) async fn list_elements(
     Ok(elements)
 }
 
-/// Returns the first entry of each reservation to the signing member whose location or else id `original` states, and
-/// whose debtor is not in `matched` and has sent it for a bank that stands for another of the `named` members. No other
-/// value is compared, because that debtor could make a comparison fail. If the message names the payment's sender,
+/// Returns the first entry of each reservation to the signing member that `original` may name, whose debtor is not in
+/// `matched`, and which is sent for a bank that stands for another of the `named` members. Only the location and the id
+/// are compared, because that debtor could make any other comparison fail. If the message names the payment's sender,
 /// `senders` are the members that this may stand for, and no other member is searched.
+///
+/// A stated location may repeat the debtor's own `ClrSysRef`. So it also names each payment of such a bank that has
+/// the stated id and that `ClrSysRef`.
 pub(super) async fn list_forwarded_payments(
     ledger: &impl Ledger,
     original: &OriginalPayment,
@@ -67,26 +70,34 @@ pub(super) async fn list_forwarded_payments(
     let is_candidate = |debtor: &AccountId| {
         *debtor != member && !matched.contains(debtor) && senders.is_none_or(|x| x.contains(debtor))
     };
-    let entries = match original.location {
-        Some(location) => Vec::from_iter(ledger.find_entry_at(location).await?),
-        None => {
-            let debtors = match senders {
-                Some(senders) => senders.clone(),
-                None => list_stated_debtors(ledger, original).await?,
-            };
-            let searches = (debtors.into_iter().filter(is_candidate))
-                .map(|debtor| list_stated_entries(ledger, original, debtor));
-            try_join_all(Vec::from_iter(searches)).await?.concat()
-        }
+    let located = match original.location {
+        Some(location) => ledger.find_entry_at(location).await?,
+        None => None,
     };
+    let debtors = match senders {
+        Some(senders) => senders.clone(),
+        None => list_stated_debtors(ledger, original).await?,
+    };
+    let searches = (debtors.into_iter().filter(is_candidate))
+        .map(|debtor| list_stated_entries(ledger, original, debtor));
+    let mut entries = try_join_all(Vec::from_iter(searches)).await?.concat();
+    let located_cursor = located.as_ref().map(CertifiedEntry::get_cursor);
+    entries.retain(|entry| Some(entry.get_cursor()) != located_cursor);
     let mut payments = Vec::new();
-    for first in entries {
+    for first in located.into_iter().chain(entries) {
         let debtor = first.get_entry().debtor;
         if awaits_answer_of(&first, member) && is_candidate(&debtor) {
             let payload = ledger.read_content(&first).await?.payload.into_result();
-            let members = list_debtor_members(&configuration, &payload.unwrap_or_default());
-            payments
-                .extend(members.iter().any(|x| *x != debtor && named.contains(x)).then_some(first));
+            let origin = StatedOrigin::parse(&configuration, &payload.unwrap_or_default());
+            let StatedOrigin { members, location } = origin.unwrap_or_default();
+            let is_forwarded = members.iter().any(|x| *x != debtor && named.contains(x));
+            let is_match = match original.location.is_none()
+                || Some(first.get_cursor()) == located_cursor
+            {
+                true => is_forwarded,
+                false => location == original.location && (is_forwarded || named.contains(&debtor)),
+            };
+            payments.extend(is_match.then_some(first));
         }
     }
     Ok(payments)
@@ -131,8 +142,8 @@ async fn list_stated_entries(
 /// Returns why a message that matches the payments of both `debtors` selects neither.
 pub(super) fn reject_ambiguous_debtor([first, second]: [AccountId; 2]) -> Rejection {
     let detail = format!(
-        "payments of members {first} and {second} have these references; name the paying member in \
-         InstdAgt, or state the location in ClrSysRef"
+        "payments of members {first} and {second} have these references; name the paying member itself \
+         in InstdAgt"
     );
     Rejection::new(Reason::MissingElement, detail)
 }

@@ -114,7 +114,7 @@ impl PreparedQuery {
                 (selection, former) => former.or(selection),
             };
         }
-        if self.query.subject.location.is_none() && selection.is_ok() {
+        if selection.is_ok() {
             selection =
                 Box::pin(self.check_forwarded_payments(ledger, &matched)).await?.and(selection);
         }

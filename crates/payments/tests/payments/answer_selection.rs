@@ -11,9 +11,9 @@ use pelham_types::{
 
 use crate::{
     examples::{PACS008, PACS028, UETR, add_element, format_agent, name_original, replace_element},
-    fixture::{CREDITOR, DEBTOR, Fixture},
+    fixture::{CREDITOR, DEBTOR, Fixture, summarize_report},
     open_payments::submit_transfer,
-    payloads::{move_participant, wrap_payload},
+    payloads::{move_participant, read_entry, wrap_payload},
     requests::{EUR, send_message},
 };
 
@@ -217,4 +217,50 @@ fn a_third_members_payment_has_no_effect_on_a_message_that_names_a_moved_sender(
     reserve_payment(&fixture, DEBTOR, id, message);
     fixture.assert_statuses(CREDITOR, [(answer, "ACSC"), (request, "ACSC")]);
     assert_eq!(fixture.list_outcomes(third_member).last(), Some(&Outcome::Reserved));
+}
+
+/// Each case has the bank of both payments, the first and the second debtor, and the element that names that bank.
+#[test]
+fn a_repeated_clearing_reference_selects_no_payment_of_another_member() {
+    let bics = ["BKAAZZ00", "BKABZZ00", "BKACZZ00"];
+    for (bank, debtors, role) in [
+        ("SAVEZZ00", [OTHER_DEBTOR, DEBTOR], Some("InstdAgt")),
+        ("SAVEZZ00", [DEBTOR, OTHER_DEBTOR], Some("InstdAgt")),
+        ("BKACZZ00", [OTHER_DEBTOR, DEBTOR], None),
+        ("BKACZZ00", [DEBTOR, OTHER_DEBTOR], None),
+    ] {
+        let (fixture, id) = (Fixture::new(IdElement::Uetr), UETR.parse().unwrap());
+        fixture.access_chain(|x| x.register_elements(OTHER_DEBTOR, [Some(IdElement::Uetr); 2]));
+        move_participant(&fixture, DEBTOR);
+        move_participant(&fixture, OTHER_DEBTOR);
+        let [first_bic, second_bic] = debtors.map(|debtor| bics[usize::from(debtor)]);
+        let build_payment = |sender| match role {
+            Some(_) => PACS008.replace("BKAAZZ00", bank),
+            None => {
+                add_element(&PACS008.replace("BKAAZZ00", bank), &format_agent("InstgAgt", sender))
+            }
+        };
+        let banks = format_agent("DbtrAgt", bank) + &format_agent("CdtrAgt", "BKABZZ00");
+        let assert_status = |location: &str, receiver: Option<&str>, expected| {
+            let receiver = receiver.map_or(String::new(), |bic| format_agent("InstdAgt", bic));
+            let elements = format!("{location}{receiver}<OrgnlTxRef>{banks}</OrgnlTxRef>");
+            let request = name_original(PACS028, &format!("UETR={UETR}"))
+                .replace("</TxInf>", &format!("{elements}</TxInf>"));
+            for message in [build_acceptance(&elements), request] {
+                let report = fixture.submit_message(CREDITOR, &message);
+                assert_eq!(summarize_report(&report), expected, "{debtors:?} {message}");
+            }
+        };
+        let location =
+            format_location(&reserve_payment(&fixture, debtors[0], id, build_payment(first_bic)));
+        assert_status(&location, Some(first_bic), "ACSC");
+
+        let second = build_payment(second_bic).replace("</PmtId>", &format!("{location}</PmtId>"));
+        let second = reserve_payment(&fixture, debtors[1], id, second);
+        assert_eq!(read_entry(&fixture, &second).payload.err(), None);
+        let receiver = role.map(|_| bank);
+        assert_status(&location, receiver, "PDNG");
+        assert_status(&location, Some(first_bic), "ACSC");
+        assert_eq!(fixture.list_outcomes(debtors[1]), [Outcome::Reserved]);
+    }
 }

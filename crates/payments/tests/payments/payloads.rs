@@ -229,7 +229,7 @@ fn a_reservation_is_withheld_if_its_answer_could_select_another_payment() {
     let forwarded = add_element(&other_sender, &format_agent("InstgAgt", "BKAAZZ00"));
     let located = forwarded.replace("</PmtId>", "<ClrSysRef>7-0</ClrSysRef></PmtId>");
     for (transfer, expected) in [
-        (build_transfer(uetr, AMOUNT, located), Some(Sender)),
+        (build_transfer(uetr, AMOUNT, located), None),
         (build_transfer(other_id, AMOUNT, PACS008), Some(References)),
         (build_transfer(uetr, AMOUNT, other_sender), Some(Sender)),
         (build_transfer(uetr, AMOUNT, forwarded), None),
@@ -298,28 +298,17 @@ fn a_sender_must_be_no_indirect_participant_of_only_another_member() {
 }
 
 #[test]
-fn a_sender_with_several_members_must_state_no_location() {
-    let fixture = Fixture::new(IdElement::Uetr);
-    move_participant(&fixture, DEBTOR);
-    move_participant(&fixture, AccountId(2));
-    let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
-    let located = message.replace("</PmtId>", "<ClrSysRef>7-0</ClrSysRef></PmtId>");
-    let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, located);
-    assert_eq!(deliver_transfer(&fixture, transfer, true).payload, Err(Sender.into()));
-}
-
-/// See `journal/bug-own-clearing-reference-after-a-move.md`.
-#[test]
-fn known_issue_a_moved_senders_own_clearing_reference_withholds_its_unpaid_payload() {
+fn a_moved_senders_own_clearing_reference_is_delivered_and_answered() {
     let message = PACS008.replace("BKAAZZ00", "SAVEZZ00");
     let message = message.replace("</PmtId>", "<ClrSysRef>20270110-17</ClrSysRef></PmtId>");
-    for (first_member, expected) in [(DEBTOR, None), (AccountId(2), Some(Sender.into()))] {
-        let fixture = Fixture::new(IdElement::Uetr);
-        move_participant(&fixture, first_member);
-        move_participant(&fixture, DEBTOR);
-        let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message.clone());
-        assert_eq!(deliver_transfer(&fixture, transfer, true).payload.err(), expected);
-    }
+    let fixture = Fixture::new(IdElement::Uetr);
+    move_participant(&fixture, AccountId(2));
+    move_participant(&fixture, DEBTOR);
+    let transfer = build_transfer(UETR.parse().unwrap(), AMOUNT, message);
+    assert_eq!(deliver_transfer(&fixture, transfer, true).payload.err(), None);
+    let rejection = include_str!("../../../../examples/messages/pacs002.xml");
+    let acceptance = replace_element(&rejection.replace("RJCT", "ACCP"), "StsRsnInf", "");
+    fixture.assert_statuses(CREDITOR, [(acceptance.replace("BKAAZZ00", "SAVEZZ00"), "ACSC")]);
 }
 
 #[test]
