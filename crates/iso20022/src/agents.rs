@@ -285,6 +285,13 @@ impl Agents {
         Ok(move |agent: &Institution| agent.find_member(routing, signer, signer_system))
     }
 
+    /// Returns these agents without each sender for which `signer` settles or has settled.
+    pub fn omit_indirect_senders(&self, routing: Routing, signer: AccountId) -> Self {
+        let mut agents = self.clone();
+        agents.senders.retain(|x| !x.iter_past_entries(routing).any(|x| x.member == signer));
+        agents
+    }
+
     /// Checks that `signer` is the debtor, and returns the creditor.
     pub fn resolve_creditor(
         &self,
@@ -459,6 +466,21 @@ impl Institution {
         self.bic.is_some() || self.clearing_id.is_some()
     }
 
+    /// Returns the BIC without the branch `XXX`, or else `SYSTEM/ID`, in upper case.
+    pub fn format_identifier(&self) -> String {
+        let Some(bic) = self.bic.as_deref().map(str::to_ascii_uppercase) else {
+            let [system, id] =
+                [&self.clearing_system, &self.clearing_id].map(|x| x.as_deref().unwrap_or(""));
+            return format!("{system}/{id}").to_ascii_uppercase();
+        };
+        bic.strip_suffix("XXX").filter(|x| x.len() == 8).unwrap_or(&bic).into()
+    }
+
+    /// Returns whether the BIC is that of a branch.
+    pub fn is_branch(&self) -> bool {
+        self.bic.is_some() && self.format_identifier().len() == 11
+    }
+
     /// Returns the member that this agent is, or else the one that settles for it.
     fn find_member(
         &self,
@@ -492,6 +514,15 @@ impl Institution {
         identifiers
             .flat_map(|x| configuration.directory.iter_history(x))
             .chain(qualified.into_iter().flatten())
+    }
+
+    /// Iterates over the entries of [`Self::iter_history`] that may have routed this bank up to the date of `routing`.
+    pub fn iter_past_entries<'a>(
+        &self,
+        routing: Routing<'a>,
+    ) -> impl Iterator<Item = &'a DirectoryEntry> {
+        (self.iter_history(routing.configuration))
+            .filter(move |x| x.is_tombstone() || Some(x.first_date) <= routing.business_date)
     }
 
     /// A BIC decides, as it does among the members.

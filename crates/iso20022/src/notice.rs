@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 
 use pelham_crypto::Digest;
-use pelham_types::{AccountId, Configuration, MAX_PAYLOAD_BYTES, input::is_placeholder};
+use pelham_types::{
+    AccountId, Configuration, MAX_PAYLOAD_BYTES, TransferId, input::is_placeholder,
+};
 
 use crate::{
     MessageError, OriginalPayment, Reason, Rejection,
     agents::{Agents, Routing},
+    derive_custom_id,
     document::{find_text, hash_content},
     envelope::Envelope,
     message_type::MessageType,
@@ -104,41 +107,71 @@ impl Notice {
         receivers.any(|agent| agent.iter_history(configuration).next().is_some())
     }
 
-    /// Returns each member that a past or removed directory entry makes the receiver of a notice about payments.
+    /// Returns whether this is a valid camt.056 or camt.029.
+    pub fn is_about_payments(&self) -> bool {
+        self.payments.as_ref().is_ok_and(|payments| !payments.is_empty())
+    }
+
+    /// Returns the id of a notice that names no payment, if a directory decides, or can come to decide, its receiver.
+    /// It follows from the receiving bank, so that copies under any two directories share it. This is a stored format.
+    pub fn derive_bank_id(&self, configuration: &Configuration) -> Option<TransferId> {
+        let bank = self.agents.get_receivers()[0].first()?;
+        (!self.is_about_payments()
+            && (bank.is_branch() || self.may_have_indirect_receiver(configuration)))
+        .then(|| {
+            derive_custom_id(
+                "pelham/notice/bank",
+                &(&self.type_name, bank.format_identifier(), &self.id),
+            )
+        })
+    }
+
+    /// Returns each member to which any directory up to this one may have routed a copy from `signer`.
     pub fn list_former_receivers(
         &self,
         routing: Routing,
         signer: AccountId,
     ) -> BTreeSet<AccountId> {
-        if !self.payments.as_ref().is_ok_and(|payments| !payments.is_empty()) {
+        if self.payments.is_err() || routing.configuration.directory.is_empty() {
             return BTreeSet::new();
         }
-        let receivers = self.agents.get_receivers().into_iter().flatten();
-        let entries = (receivers.flat_map(|agent| agent.iter_history(routing.configuration)))
-            .filter(|x| x.is_tombstone() || Some(x.first_date) <= routing.business_date);
-        let resolutions = entries.flat_map(|entry| {
+        let agents = self.agents.omit_indirect_senders(routing, signer);
+        let resolve_receiver = |routing: Routing| find_receiver(&agents, routing, signer);
+        let receivers = agents.get_receivers().into_iter().flatten();
+        let resolutions = receivers.flat_map(|x| x.iter_past_entries(routing)).flat_map(|entry| {
             [false, true].map(|prefers_entries| {
-                let routing = Routing { restored_entries: &[entry], prefers_entries, ..routing };
-                self.resolve_receiver(routing, signer)
+                resolve_receiver(Routing { restored_entries: &[entry], prefers_entries, ..routing })
             })
         });
-        resolutions.flatten().collect()
+        // Before it had an entry, a branch was reached through its head office.
+        resolutions.chain([resolve_receiver(routing.configuration.into())]).flatten().collect()
     }
 
-    /// Checks that `signer` is the assigner, and returns the assignee.
+    /// Checks that `signer` is the assigner, and returns the assignee. A payment stays with its two members, so the
+    /// assigner of a notice about payments may be a bank that has left `signer`.
     pub fn resolve_receiver(
         &self,
         routing: Routing,
         signer: AccountId,
     ) -> Result<AccountId, Rejection> {
-        let receiver = self.agents.resolve_creditor(routing, signer)?;
-        (receiver != signer).then_some(receiver).ok_or_else(|| {
-            Rejection::new(
-                Reason::Forbidden,
-                format!("the receiver is the signing member {signer}"),
-            )
-        })
+        match self.is_about_payments() {
+            true => {
+                find_receiver(&self.agents.omit_indirect_senders(routing, signer), routing, signer)
+            }
+            false => find_receiver(&self.agents, routing, signer),
+        }
     }
+}
+
+fn find_receiver(
+    agents: &Agents,
+    routing: Routing,
+    signer: AccountId,
+) -> Result<AccountId, Rejection> {
+    let receiver = agents.resolve_creditor(routing, signer)?;
+    (receiver != signer).then_some(receiver).ok_or_else(|| {
+        Rejection::new(Reason::Forbidden, format!("the receiver is the signing member {signer}"))
+    })
 }
 
 fn check_length(envelope: &Envelope) -> Result<(), Rejection> {

@@ -10,7 +10,7 @@ use pelham_iso20022::{
     Notice, OriginalPayment, Reason, References, Rejection, Request, Routing, derive_custom_id,
     pacs002::{Status, TransactionStatus},
 };
-use pelham_types::{AccountId, AccountStatus, Outcome, Role};
+use pelham_types::{AccountId, AccountStatus, CloseReason, Outcome, Role};
 
 use super::selection::{Search, Selection};
 use crate::{
@@ -22,12 +22,16 @@ use crate::{
 pub(super) struct PreparedNotice {
     notice: Notice,
     pub transfer: Transfer,
-    /// The same notice to each other member, if the directory decides its receiver. Validators serve no earlier one.
+    /// The same notice under each other id that it may have: that of each member, if the directory decides its receiver.
+    /// Validators serve no earlier directory.
     former_transfers: Vec<Transfer>,
     /// The members that have settled for the receiving bank, and so may be the other party of its payments.
     former_receivers: BTreeSet<AccountId>,
     /// The Unix time by whose directory it is routed.
     time_ms: u64,
+    /// Present if an earlier directory accepts the notice that this one refuses: the start of this business day.
+    /// A copy may then be in flight, so only a close of the id makes the rejection final.
+    close_time_ms: Option<u64>,
 }
 
 impl PreparedNotice {
@@ -35,30 +39,35 @@ impl PreparedNotice {
     pub fn new(routing: Routing, signer: AccountId, mut notice: Notice, bytes: &Bytes) -> Self {
         let Routing { configuration, time_ms, .. } = routing;
         let former_receivers = notice.list_former_receivers(routing, signer);
-        let resolution = (notice.resolve_receiver(routing, signer))
-            .or_else(|rejection| former_receivers.first().copied().ok_or(rejection));
+        let former_receiver = former_receivers.first().copied();
+        let resolution = (notice.resolve_receiver(routing, signer)).or_else(|rejection| {
+            former_receiver.filter(|_| notice.is_about_payments()).ok_or(rejection)
+        });
         let is_direct = resolution.is_ok() && !notice.may_have_indirect_receiver(configuration);
-        let receiver = resolution.clone().unwrap_or_else(|rejection| {
+        let close_time_ms =
+            (resolution.is_err() && former_receiver.is_some()).then(|| routing.get_start_ms());
+        let bank_id = notice.derive_bank_id(configuration);
+        let receiver = resolution.unwrap_or_else(|rejection| {
             // It is never sent, but may have been delivered. No notice to the signer has an entry.
             notice.payments = Err(notice.payments.clone().err().unwrap_or(rejection));
-            signer
+            former_receiver.unwrap_or(signer)
         });
-        let member_count = if is_direct { 0 } else { configuration.members.len() };
-        let receivers = (0..).map(AccountId).take(member_count).filter(|x| *x != receiver);
         let build_transfer = |receiver| {
             // The derivation is a stored format.
             let id = derive_custom_id("pelham/notice", &(&notice.type_name, receiver, &notice.id));
             Transfer::new_notice(id, receiver, bytes.clone())
                 .with_content_digest(notice.content_digest)
         };
-        let former_transfers = receivers.map(build_transfer).collect();
-        Self {
-            transfer: build_transfer(receiver),
-            former_transfers,
-            former_receivers,
-            time_ms,
-            notice,
-        }
+        let transfer = match bank_id {
+            Some(id) => Transfer { id, has_indirect_creditor: true, ..build_transfer(receiver) },
+            None => build_transfer(receiver),
+        };
+        let members = configuration.iter_accounts().map(|(member, _)| member);
+        let former_transfers = (members.filter(|member| !is_direct || *member == receiver))
+            .map(build_transfer)
+            .filter(|x| x.id != transfer.id)
+            .collect();
+        Self { transfer, former_transfers, former_receivers, time_ms, close_time_ms, notice }
     }
 
     /// Returns why the notice may not be sent.
@@ -99,13 +108,16 @@ impl PreparedNotice {
         if !statuses.is_empty() && statuses.len() == payments.len() {
             return Ok(statuses);
         }
-        let result = match earlier {
-            Some(result) => result,
-            None => {
-                selection?;
+        let result = match (earlier, selection, self.close_time_ms) {
+            (Some(result), _, _) => result,
+            (None, Ok(_), _) => {
                 let result = ledger.submit_transfer(transfer.clone()).await;
                 self.inspect_conflict(ledger, result).await
             }
+            (None, Err(rejection), Some(time_ms)) => {
+                self.close_refused_id(ledger, time_ms, rejection).await?
+            }
+            (None, Err(rejection), None) => return Err(rejection),
         };
         let status = report_result(transfer, &result);
         match status.status {
@@ -113,6 +125,27 @@ impl PreparedNotice {
             _ => statuses.push(status),
         }
         Ok(statuses)
+    }
+
+    /// Returns `rejection` once the id is closed, or else the result of the copy that has got it first.
+    async fn close_refused_id(
+        &self,
+        ledger: &impl Ledger,
+        time_ms: u64,
+        mut rejection: Rejection,
+    ) -> Result<TransferResult, Rejection> {
+        if ledger.wait_until_time(time_ms).await.is_err() {
+            return Ok(TransferResult::Unknown);
+        }
+        let close = Transfer::new_close(self.transfer.id, CloseReason::Resolved);
+        match ledger.submit_transfer(close).await.get_entry() {
+            None => Ok(TransferResult::Unknown),
+            Some(entry) if entry.get_entry().get_role() == Role::Close => {
+                rejection.detail += "; the id is closed, so a new attempt needs a new id";
+                Err(rejection)
+            }
+            Some(entry) => Ok(ledger.compare_entry(&self.transfer, entry.clone()).await),
+        }
     }
 
     /// Returns the notice's transfer and its payments. It goes to their other party, although the bank that it names
@@ -124,6 +157,7 @@ impl PreparedNotice {
         let selection = self.select_payments(ledger, self.transfer.creditor).await?;
         let searches = (self.former_transfers.iter())
             .filter(|x| selection.is_err() && self.former_receivers.contains(&x.creditor))
+            .filter(|_| self.notice.is_about_payments())
             .map(async |x| Ok((x, self.select_payments(ledger, x.creditor).await?)));
         let mut matches = try_join_all(Vec::from_iter(searches)).await?;
         matches.retain(|(_, selection)| selection.is_ok());
@@ -131,7 +165,7 @@ impl PreparedNotice {
     }
 
     /// Returns the notice's result if it has one. The id of `transfer` is looked up only if the notice would be
-    /// refused, or would cancel a payment.
+    /// refused without a close, or would cancel a payment.
     async fn find_result(
         &self,
         ledger: &impl Ledger,
@@ -147,6 +181,7 @@ impl PreparedNotice {
         }
         let is_queued = |entry: &CertifiedEntry| entry.get_outcome() == Outcome::Queued;
         if !selection.as_ref().is_ok_and(|payments| !payments.iter().any(is_queued))
+            && self.close_time_ms.is_none()
             && let Some(entry) = ledger.find_entry(ledger.get_member(), transfer.id, 0).await?
         {
             let result = ledger.compare_entry(transfer, entry).await;
@@ -155,7 +190,7 @@ impl PreparedNotice {
         Ok(None)
     }
 
-    /// Returns the result of `transfer`, which has another receiver, if it has gone to the same bank. The
+    /// Returns the result of `transfer`, which has another id, if it has gone to the same bank. The
     /// content digest omits the header, in which one message to several banks may differ.
     async fn find_former_result(
         &self,
@@ -165,7 +200,11 @@ impl PreparedNotice {
         let Some(result) = find_earlier_result(ledger, slice::from_ref(transfer)).await else {
             return Ok(None);
         };
-        let content = ledger.read_content(result.get_entry().ok_or(Unavailable)?).await?;
+        let entry = result.get_entry().ok_or(Unavailable)?;
+        if entry.get_entry().get_role() == Role::Close {
+            return Ok(None);
+        }
+        let content = ledger.read_content(entry).await?;
         let configuration = ledger.get_configuration();
         let routing = Routing::new(&configuration, self.time_ms);
         let resolve_receiver =

@@ -1,7 +1,7 @@
 //! A rejection means that no copy sent so far can settle, and that the request has changed nothing.
 
 use pelham_client::{Mode, Transfer};
-use pelham_iso20022::Routing;
+use pelham_iso20022::{Request, Routing, derive_custom_id};
 use pelham_types::{
     AccountId, DirectoryEntry,
     IdElement::{EndToEndId, Uetr},
@@ -16,7 +16,7 @@ use crate::{
     open_payments::{open_payment, submit_transfer},
     requests::EUR,
 };
-use pelham_payments::message::PreparedMessage;
+use pelham_payments::{Ledger, message::PreparedMessage};
 
 const PAIN013: &str = include_str!("../../../../examples/messages/pain013.xml");
 const CAMT050: &str = include_str!("../../../../examples/messages/camt050.xml");
@@ -263,36 +263,96 @@ fn a_notice_reaches_no_member_that_is_no_party_or_has_never_settled_for_its_rece
     }
 }
 
-/// See `journal/bug-notice-rejected-after-a-move.md`.
 #[test]
-fn known_issue_a_resent_cancellation_request_is_rejected_after_its_sender_has_moved() {
+fn a_resent_cancellation_request_reports_its_cancellation_after_its_sender_has_moved() {
     let request = name_original(CAMT056, "TxId=QUEUED-1").replace("BKAAZZ00", "SAVEZZ00");
+    for added in list_moves(DEBTOR) {
+        let fixture = Fixture::new(Uetr);
+        replace_entry(&fixture, Some(build_entry(AccountId(3))));
+        let transfer = Transfer::new(CREDITOR, EUR, OPENING_BALANCE + 1).with_reference("QUEUED-1");
+        open_payment(&fixture, transfer, Mode::Queued { is_urgent: false });
+        fixture.assert_statuses(DEBTOR, [(request.clone(), "AG01")]);
+        replace_entry(&fixture, Some(build_entry(DEBTOR)));
+        fixture.assert_statuses(DEBTOR, [(request.clone(), "RJCT DS02")]);
+        replace_entries(&fixture, added);
+        fixture.assert_statuses(DEBTOR, [(request.clone(), "RJCT DS02")]);
+    }
+}
+
+#[test]
+fn a_resent_cancellation_request_reports_its_cancellation_after_its_receiver_has_left_its_head_office()
+ {
+    let request = name_original(CAMT056, "TxId=QUEUED-1").replace("BKABZZ00", "BKABZZ00123");
     let fixture = Fixture::new(Uetr);
-    replace_entry(&fixture, Some(build_entry(DEBTOR)));
     let transfer = Transfer::new(CREDITOR, EUR, OPENING_BALANCE + 1).with_reference("QUEUED-1");
     open_payment(&fixture, transfer, Mode::Queued { is_urgent: false });
     fixture.assert_statuses(DEBTOR, [(request.clone(), "RJCT DS02")]);
-    replace_entry(&fixture, Some(build_entry(AccountId(2))));
-    fixture.assert_statuses(DEBTOR, [(request, "AG01")]);
+    let entry = DirectoryEntry { identifier: "BKABZZ00123".into(), ..build_entry(AccountId(2)) };
+    replace_entry(&fixture, Some(entry));
+    fixture.assert_statuses(DEBTOR, [(request, "RJCT DS02")]);
 }
 
-/// See `journal/bug-notice-rejected-after-a-move.md`.
+/// Returns a request to pay, which names no payment.
+fn build_payment_request(sender: &str, receiver: &str) -> String {
+    let [from, to] = [sender, receiver]
+        .map(|bic| format!("<FIId><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></FIId>"));
+    let document = PAIN013.split_once("?>").unwrap().1.replace("BKAAZZ00", receiver);
+    format!("<Envelope><AppHdr><Fr>{from}</Fr><To>{to}</To></AppHdr>{document}</Envelope>")
+}
+
+/// Each case has the sender, the receiver, the entries before and after the change, and the repeat's answer.
 #[test]
-fn known_issue_another_notice_in_flight_is_delivered_after_its_rejection_or_its_repeat() {
-    let text = PAIN013.replace("BKAAZZ00", "SAVEZZ00").replace("BKABZZ00", "BKAAZZ00");
-    for (after, expected, delivery_count) in [(None, "CNOR", 1), (Some(AccountId(2)), "ACTC", 2)] {
-        let fixture = Fixture::new(Uetr);
+fn another_notice_in_flight_is_delivered_neither_after_its_rejection_nor_after_its_repeat() {
+    let [own, first, second] = [DEBTOR, CREDITOR, AccountId(2)].map(|x| Some(build_entry(x)));
+    let branch = DirectoryEntry { identifier: "BKABZZ00123".into(), ..build_entry(AccountId(2)) };
+    for (sender, receiver, before, after, expected) in [
+        ("BKAAZZ00", "SAVEZZ00", &first, &None, "CNOR"),
+        ("BKAAZZ00", "SAVEZZ00", &first, &own, "AG01"),
+        ("BKAAZZ00", "SAVEZZ00", &first, &second, "ACTC"),
+        ("BKAAZZ00", "BKABZZ00123", &None, &Some(branch), "ACTC"),
+        ("SAVEZZ00", "BKABZZ00", &own, &second, "AG01"),
+    ] {
+        for is_overtaken in [true, false] {
+            let (fixture, text) = (Fixture::new(Uetr), build_payment_request(sender, receiver));
+            replace_entry(&fixture, before.clone());
+            let configuration = fixture.access_chain(|chain| chain.get_configuration());
+            let routing = Routing::new(&configuration, START_TIME_MS);
+            let original = PreparedMessage::new(routing, DEBTOR, &text.clone().into());
+            replace_entry(&fixture, after.clone());
+            let assert_repeats = |expected| {
+                fixture
+                    .assert_statuses(DEBTOR, [(text.clone(), expected), (text.clone(), expected)]);
+            };
+            if is_overtaken {
+                assert_repeats(expected);
+                // The original has passed its look-ups before the repeat arrives.
+                let payload = original.iter_payloads().next().unwrap().clone();
+                let id = original.derive_ids(None).into_iter().next().unwrap();
+                let notice = Transfer::new_notice(id, CREDITOR, payload);
+                fixture.run_session(DEBTOR, async |session| session.submit_transfer(notice).await);
+            } else {
+                fixture.run_session(DEBTOR, async |x| original.settle_transactions(x).await);
+                assert_repeats("ACTC");
+            }
+            let outcomes = fixture.list_outcomes(DEBTOR);
+            let is_delivered = !is_overtaken || expected == "ACTC";
+            assert_eq!(outcomes.len(), 1, "{text}");
+            assert_eq!(outcomes[0] == Outcome::Delivered, is_delivered, "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_notice_of_an_earlier_release_to_a_branch_or_a_participant_is_not_delivered_again() {
+    for receiver in ["SAVEZZ00", "BKABZZ00123"] {
+        let (fixture, text) = (Fixture::new(Uetr), build_payment_request("BKAAZZ00", receiver));
         replace_entry(&fixture, Some(build_entry(CREDITOR)));
-        let configuration = fixture.access_chain(|chain| chain.get_configuration());
-        let routing = Routing::new(&configuration, START_TIME_MS);
-        let original = PreparedMessage::new(routing, DEBTOR, &text.clone().into());
-        replace_entry(&fixture, after.map(build_entry));
-        // The original has passed its look-ups before the repeat arrives.
-        let payload = original.iter_payloads().next().unwrap().clone();
-        let id = original.derive_ids(None).into_iter().next().unwrap();
-        fixture.assert_statuses(DEBTOR, [(text.clone(), expected)]);
-        submit_transfer(&fixture, DEBTOR, Transfer::new_notice(id, CREDITOR, payload));
-        assert_eq!(fixture.list_outcomes(DEBTOR), vec![Outcome::Delivered; delivery_count]);
+        let Ok(Request::Notice(notice)) = Request::parse(text.as_bytes()) else { panic!("{text}") };
+        let id = derive_custom_id("pelham/notice", &(&notice.type_name, CREDITOR, &notice.id));
+        let transfer = Transfer::new_notice(id, CREDITOR, text.clone());
+        submit_transfer(&fixture, DEBTOR, transfer.with_content_digest(notice.content_digest));
+        fixture.assert_statuses(DEBTOR, [(text, "ACTC")]);
+        assert_eq!(fixture.list_outcomes(DEBTOR), [Outcome::Delivered]);
     }
 }
 
