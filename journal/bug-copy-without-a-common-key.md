@@ -17,8 +17,6 @@ The default settings get no further key.
 
 **Cost.** One more entry for such a payment. Two real payments with all those values equal are refused as copies, [unless they have one type and no reused `TxId`](bug-copy-key-refuses-another-payment.md).
 
-**Still open.** Payments of 0.7.0 have no copy key, and neither has one from before the other type's registration. Two connectors of one bank that disagree on `unique_transaction_id` derive different keys.
-Closing that needs a copy key on every payment, which adds an entry to the main job, or the setting in the certified registration.
-Test: `known_issue_a_regenerated_uetr_pays_again_through_a_connector_with_another_setting`.
+**Still open.** Payments of 0.7.0 have no copy key, and neither has one from before the other type's registration. [Connectors that disagree on `unique_transaction_id`](bug-copy-under-another-setting.md) derive different keys.
 
 **Tests.** `a_copy_of_the_other_type_is_a_duplicate_under_any_two_elements`, `a_reusable_transaction_id_still_stops_a_copy_with_a_regenerated_uetr`, and the payment model.

@@ -24,4 +24,10 @@ Such a reservation now counts as a match like a forwarded one, [also if the answ
 **Cost.** About 30 bytes for each identifier and former member, up to 16,384 of them. A message to a removed bank needs a new id after its CNOR. A former member can still name that bank as its sender, as after a dated move; an answer that matches payments of both members gets PDNG.
 
 **Tests.** `a_copy_in_flight_never_settles_after_its_directory_entry_is_removed`, `a_removed_entry_that_cannot_have_accepted_a_message_leaves_its_id_unused`, `an_unpaid_payment_keeps_its_payload_after_its_sender_has_left_its_member`, `a_notice_is_not_delivered_again_once_its_receiver_is_a_member` and `directory_has_one_member_for_each_identifier_and_date`.
-What remains under rule version 4 is in [`version_4_directory.rs`](../crates/payments/tests/payments/version_4_directory.rs).
+
+**Rule version 4** cannot leave a tombstone, because its results must stay those of 0.7.0. So `directory change` refuses a removal that would leave no trace, as `cutover set` refuses a first cut-over. An entry can still end yesterday, and another member can take over today.
+Test: `a_removal_without_a_trace_needs_rule_version_5`. A bank that the directory lacks therefore no longer counts as a former participant of every member, which gave a changed link the earlier one's outcome.
+
+**No fix exists for a removal that 0.7.0 has made.** The configuration after it equals that of a network which never had the entry, and there the same request must get the other answer: a misspelled BIC must leave its id unused, and a payload that names another member's participant must be withheld.
+Only the operators' old operation tells the two apart. No index leads from an identifier to it, so each refusal would have to scan the ledger's history. Copies in flight end with the upgrade, so only the cases of a notice, an open payment and a link's retry outlast it.
+The operators can restore the trace by adding the entry with its past dates. [`version_4_directory.rs`](../crates/payments/tests/payments/version_4_directory.rs) shows each case.

@@ -62,6 +62,11 @@ impl Transaction {
         }
     }
 
+    /// Returns whether `other`, which has this `TxId` and the values of `payment`, has this transaction's copy key.
+    pub fn has_copy_key_of(&self, other: &Self, payment: &Payment) -> bool {
+        self.derive_copy_key(payment, None) == other.derive_copy_key(payment, None)
+    }
+
     /// Returns the element of this message type and that of the other, if they differ.
     fn find_different_elements(&self, elements: IdElements) -> Option<(IdElement, IdElement)> {
         let element = elements.get_element(self.get_type_name())?;

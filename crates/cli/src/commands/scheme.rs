@@ -5,7 +5,9 @@ use std::{fs::File, path::PathBuf};
 use anyhow::Context;
 use pelham_iso20022::parse_date;
 use pelham_scheme::directory::{DirectoryView, read_entries};
-use pelham_types::{Configuration, Cutover, Operation, RULE_VERSION_5, input::parse_deadline};
+use pelham_types::{
+    Configuration, Cutover, DirectoryEntry, Operation, RULE_VERSION_5, input::parse_deadline,
+};
 
 use crate::{exit::Exit, proposal::OperatorArguments, session::ClientArguments};
 
@@ -84,8 +86,30 @@ pub async fn run_directory_action(action: DirectoryAction) -> anyhow::Result<Exi
                     .with_context(|| format!("cannot use {}", path.display()))
             };
             let added = add.map(read_file).transpose()?.unwrap_or_default();
+            let configuration = session.get_configuration();
+            if configuration.rule_version < RULE_VERSION_5 && !removed.is_empty() {
+                let date = configuration.get_business_date(session.read_routing().await?.time_ms);
+                check_removal(configuration, &added, &removed, date)?;
+            }
             operator.run_operation(&session, Operation::ChangeDirectory { added, removed }).await
         }
+    }
+}
+
+/// Rule version 4 leaves no tombstone, by which banks recognize the payments that a removed entry has routed.
+fn check_removal(
+    configuration: &Configuration,
+    added: &[DirectoryEntry],
+    removed: &[String],
+    business_date: u32,
+) -> anyhow::Result<()> {
+    match configuration.find_erased_entry(added, removed, business_date) {
+        None => Ok(()),
+        Some(DirectoryEntry { identifier, member, .. }) => anyhow::bail!(
+            "under rule version 4, banks could give wrong answers about the payments that member {member} has \
+             settled for {identifier}; add that entry again with a last_date of yesterday or later, or run \
+             `pelham rules activate --rule-version 5` first"
+        ),
     }
 }
 
@@ -106,12 +130,51 @@ fn parse_cutover(text: &str) -> anyhow::Result<Cutover> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_first_cutover_needs_rule_version_5() {
+    fn build_configuration() -> Configuration {
         let bounds = pelham_types::FaultBounds::from_validator_count(4).unwrap();
         let network =
             pelham_types::development::DevelopmentNetwork::generate(bounds, &mut rand::rng());
-        let mut configuration = Configuration::from_genesis(&network.genesis);
+        Configuration::from_genesis(&network.genesis)
+    }
+
+    #[test]
+    fn a_removal_without_a_trace_needs_rule_version_5() {
+        const TODAY: u32 = 100;
+        let build_entry = |(member, first_date, last_date)| DirectoryEntry {
+            identifier: "SAVEZZ00".into(),
+            name: String::new(),
+            member: pelham_types::AccountId(member),
+            first_date,
+            last_date,
+            payment_limits: Vec::new(),
+        };
+        let undated = (1, 0, None);
+        for (former, added, is_allowed) in [
+            (undated, vec![], false),
+            (undated, vec![(2, 0, None)], false),
+            (undated, vec![(1, 0, Some(TODAY - 2))], false),
+            (undated, vec![(1, TODAY + 1, None)], false),
+            (undated, vec![undated], true),
+            (undated, vec![(1, 0, Some(TODAY - 1)), (2, TODAY, None)], true),
+            ((1, 0, Some(9)), vec![(1, 0, Some(9))], true),
+            ((1, TODAY, None), vec![(1, TODAY, None)], true),
+            ((1, TODAY + 1, None), vec![], true),
+        ] {
+            let mut configuration = build_configuration();
+            let entries = serde_json::to_value([build_entry(former)]).unwrap();
+            configuration.directory = serde_json::from_value(entries).unwrap();
+            let added = Vec::from_iter(added.into_iter().map(build_entry));
+            for (rule_version, is_allowed) in [(RULE_VERSION_5, true), (4, is_allowed)] {
+                configuration.rule_version = rule_version;
+                let result = check_removal(&configuration, &added, &["savezz00".into()], TODAY);
+                assert_eq!(result.is_ok(), is_allowed, "{former:?} {added:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_first_cutover_needs_rule_version_5() {
+        let mut configuration = build_configuration();
         for (rule_version, is_allowed) in [(RULE_VERSION_5, true), (4, false)] {
             configuration.rule_version = rule_version;
             assert_eq!(check_first_cutover(&configuration).is_ok(), is_allowed);

@@ -6,8 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pelham_client::{LinkedTransfers, Mode, Transfer, TransferResult};
 use pelham_types::{
-    AccountId, Configuration, Link, LinkLeg, MAX_LINK_LEGS, OPERATOR, RULE_VERSION_5, TransferId,
-    input::parse_member,
+    AccountId, Configuration, Link, LinkLeg, MAX_LINK_LEGS, TransferId, input::parse_member,
 };
 
 use self::own_legs::LegTransfers;
@@ -58,19 +57,10 @@ impl LinkDocument {
         names: impl IntoIterator<Item = &'a str>,
     ) -> Self {
         for ((debtor, leg), name) in self.legs.iter().zip(names) {
-            let is_unresolved = leg.has_indirect_creditor && leg.creditor == OPERATOR;
-            // Before rule version 5, a removed entry leaves no tombstone.
-            let members = match is_unresolved && configuration.rule_version < RULE_VERSION_5 {
-                true => (0..).map(AccountId).take(configuration.members.len()).collect(),
-                false => {
-                    // Before it had an entry, a branch was paid through its head office, and a removed member directly.
-                    let entries = configuration.directory.iter_history(name.trim());
-                    entries
-                        .map(|x| x.member)
-                        .chain(parse_member(configuration, name).ok())
-                        .collect()
-                }
-            };
+            // Before it had an entry, a branch was paid through its head office, and a removed member directly.
+            let entries = configuration.directory.iter_history(name.trim());
+            let members =
+                entries.map(|x| x.member).chain(parse_member(configuration, name).ok()).collect();
             self.former_creditors.insert((*debtor, leg.id), members);
         }
         self

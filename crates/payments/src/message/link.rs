@@ -147,7 +147,9 @@ async fn submit_legs(
     let submit = async {
         try_join_all(Vec::from_iter(legs.iter().map(|(item, _)| item.wait_for_start(ledger))))
             .await?;
-        let results = own_legs.submit_legs(ledger).await;
+        let results = (legs.iter().zip(own_legs.submit_legs(ledger).await))
+            .map(|((item, id), result)| item.close_overtaken_leg(ledger, *id, result));
+        let results = join_all(Vec::from_iter(results)).await;
         let Some(height) = find_conflict_height(&results) else { return Ok((results, None)) };
         own_legs.find_earlier_entries(ledger, height).await.map(|entries| (results, entries))
     };

@@ -14,6 +14,7 @@ mod selection;
 mod status_query;
 mod transaction;
 mod type_key;
+mod unique_id;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 

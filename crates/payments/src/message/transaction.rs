@@ -15,7 +15,7 @@ use pelham_types::{
     TransferId, input::Notation,
 };
 
-use super::directory_changes::DirectoryRole;
+use super::{directory_changes::DirectoryRole, unique_id::TransactionIdHolder};
 use crate::{
     Ledger, Unavailable,
     legacy::{self, Content},
@@ -120,7 +120,16 @@ impl PreparedTransaction {
             }
             self.wait_for_start(ledger).await?;
         }
-        let result = ledger.submit_transfer(self.build_credit_transfer(ledger, id)).await;
+        let holder = match ledger.has_unique_transaction_id() {
+            true => TransactionIdHolder::Unrelated,
+            false => Box::pin(self.inspect_transaction_id(ledger, id)).await?,
+        };
+        if let TransactionIdHolder::Unverified(entry) = holder {
+            let result = TransferResult::Unverified(*entry);
+            return Ok(build_status(self.transaction.references.clone(), id, &result));
+        }
+        let transfer = holder.apply_to(self.build_credit_transfer(ledger, id));
+        let result = ledger.submit_transfer(transfer).await;
         match &result {
             // The usual result needs no further read, whose future is large.
             TransferResult::Certified(entry)

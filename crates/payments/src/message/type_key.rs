@@ -6,7 +6,7 @@
 use pelham_client::{Transfer, TransferResult};
 use pelham_types::{CloseReason, Outcome, Role, TransferId};
 
-use super::transaction::PreparedTransaction;
+use super::{transaction::PreparedTransaction, unique_id::TransactionIdHolder};
 use crate::{
     Ledger, Unavailable,
     links::{MAX_KEY_COUNT, find_keyed_entry, iter_successive_keys},
@@ -29,7 +29,7 @@ impl PreparedTransaction {
         self.transaction.derive_type_key(self.payment.as_ref()?, elements, is_unique)
     }
 
-    /// Returns `result`, unless it is a conflict with the type key. Then sends the result of `build_transfer`
+    /// Returns `result`, unless it is a conflict with the type key or a successor. Then sends the result of `build_transfer`
     /// with a later key or none if a payment of this type has it, and otherwise closes its id as a duplicate.
     pub async fn handle_type_key(
         &self,
@@ -38,16 +38,15 @@ impl PreparedTransaction {
         build_transfer: impl Fn() -> Transfer,
     ) -> Result<TransferResult, Unavailable> {
         let Some(first_key) = self.derive_type_key(ledger) else { return Ok(result) };
-        let mut sent_key = Some(first_key);
         for _ in 0..=MAX_KEY_COUNT {
             if !matches!(&result, TransferResult::Conflict(entry)
-                if Some(entry.get_entry().instruction.id) == sent_key)
+                if iter_successive_keys(first_key).any(|key| key == entry.get_entry().instruction.id))
             {
                 return Ok(result);
             }
             let mut transfer = build_transfer();
             transfer.keys.retain(|key| *key != first_key);
-            sent_key = match self.select_type_key(ledger, transfer.id, first_key).await? {
+            let sent_key = match self.select_type_key(ledger, transfer.id, first_key).await? {
                 KeySelection::Available(key) => key,
                 KeySelection::Duplicate(related_id) => {
                     transfer = transfer.into_close(CloseReason::Duplicate { related_id });
@@ -75,10 +74,28 @@ impl PreparedTransaction {
             && let KeySelection::Available(key) =
                 self.select_type_key(ledger, id, first_key).await?
         {
+            let key = key.filter(|_| !earlier_keys.contains(&first_key));
             transfer.keys.pop();
-            transfer.keys.extend(key.filter(|_| !earlier_keys.contains(&first_key)));
+            transfer.keys.extend(key);
+            transfer.is_last_key_shared = key.is_some();
         }
-        Ok(transfer)
+        match self.inspect_transaction_id(ledger, id).await? {
+            TransactionIdHolder::Unverified(_) => Err(Unavailable),
+            holder => Ok(holder.apply_to(transfer)),
+        }
+    }
+
+    /// Returns the `result` of the leg `id`, unless another payment has taken its key since [`Self::build_leg`]. The link
+    /// has then failed, so the id is closed: as a duplicate only if that payment is of the other type.
+    pub async fn close_overtaken_leg(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+        result: TransferResult,
+    ) -> TransferResult {
+        let build_close =
+            || self.build_keyed_transfer(ledger, id).into_close(CloseReason::Resolved);
+        self.handle_type_key(ledger, result, build_close).await.unwrap_or(TransferResult::Unknown)
     }
 
     async fn select_type_key(

@@ -1,4 +1,5 @@
-//! Under rule version 4 a removed directory entry leaves no tombstone. See `journal/directory-tombstones.md`.
+//! Under rule version 4 a removed directory entry leaves no tombstone. This release's `directory change` refuses such a
+//! removal, so these are the effects of one by release 0.7.0. See `journal/directory-tombstones.md`.
 
 use pelham_client::{Mode, Transfer, TransferResult};
 use pelham_iso20022::Routing;
@@ -112,13 +113,11 @@ fn known_issue_a_links_retry_is_a_conflict_after_another_legs_creditor_has_moved
 }
 
 #[test]
-fn known_issue_a_link_with_an_unknown_creditor_gets_the_earlier_links_outcome() {
-    assert_version_4_bug(AccountId(2), |fixture| {
-        let mut legs = build_legs();
-        legs[1].1.has_indirect_creditor = false;
-        submit_legs(fixture, DEBTOR, &legs);
-        move_bank(fixture, None);
-        (legs[1].1.creditor, legs[1].1.has_indirect_creditor) = (OPERATOR, true);
-        is_conflict(fixture, &legs)
-    });
+fn a_link_with_an_unknown_creditor_does_not_get_the_earlier_links_outcome() {
+    let fixture = Fixture::with_options(Options { rule_version: 4, ..Options::default() });
+    let mut legs = build_legs();
+    legs[1].1.has_indirect_creditor = false;
+    submit_legs(&fixture, DEBTOR, &legs);
+    (legs[1].1.creditor, legs[1].1.has_indirect_creditor) = (OPERATOR, true);
+    assert!(is_conflict(&fixture, &legs));
 }

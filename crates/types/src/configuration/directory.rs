@@ -108,6 +108,32 @@ impl DirectoryEntry {
 }
 
 impl Configuration {
+    /// Returns an entry that may have routed a payment up to `business_date`, and of which a change with `added` and
+    /// `removed` would leave no trace: neither a tombstone, nor an entry of its member up to the day before.
+    pub fn find_erased_entry(
+        &self,
+        added: &[DirectoryEntry],
+        removed: &[String],
+        business_date: u32,
+    ) -> Option<&DirectoryEntry> {
+        let removed = BTreeSet::from_iter(removed.iter().map(|text| normalize_identifier(text)));
+        let is_erased = |former: &&DirectoryEntry| {
+            let last_date = former.last_date.unwrap_or(u32::MAX);
+            let is_replacement = |entry: &DirectoryEntry| {
+                entry.member == former.member
+                    && normalize_identifier(&entry.identifier) == former.identifier
+                    && entry.first_date <= last_date.min(business_date)
+                    && entry
+                        .last_date
+                        .is_none_or(|x| x >= last_date.min(business_date.saturating_sub(1)))
+            };
+            removed.contains(&former.identifier)
+                && former.first_date <= business_date
+                && !added.iter().any(is_replacement)
+        };
+        self.directory.0.iter().filter(|_| self.rule_version < RULE_VERSION_5).find(is_erased)
+    }
+
     /// Removes all entries of the identifiers `removed`, and then adds `added`.
     pub(super) fn change_directory(
         &mut self,

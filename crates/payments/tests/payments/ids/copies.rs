@@ -150,32 +150,39 @@ fn a_leg_is_a_duplicate_only_of_a_payment_of_the_other_type() {
     }
 }
 
-/// See `journal/bug-copy-names-a-rejected-original.md`.
 #[test]
-fn known_issue_a_leg_is_a_duplicate_of_an_equal_payment_that_overtakes_its_link() {
-    let fixture = Fixture::with_elements([Uetr, IdElement::EndToEndId]);
-    let configuration = fixture.access_chain(|chain| chain.get_configuration());
-    let [mut link, payment] = [&[2, 3][..], &[1]].map(|numbers| {
-        let transactions = Vec::from_iter(numbers.iter().map(|x| build_attempt(*x).into()));
-        let text = format_message(DEBTOR, &transactions);
-        PreparedMessage::new(Routing::new(&configuration, START_TIME_MS), DEBTOR, &text.into())
-    });
-    link.link_transactions(MessageLink::Transactions);
-    let report = fixture.run_session(DEBTOR, async |session| {
-        let mut pending_link = pin!(link.settle_transactions(session));
-        // The second leg's look-up starts after the first leg has selected its key.
-        poll_fn(|context| {
-            assert!(pending_link.as_mut().poll(context).is_pending());
-            match session.lookup_count.load(Ordering::Relaxed) {
-                ..2 => Poll::Pending,
-                _ => Poll::Ready(()),
-            }
-        })
-        .await;
-        assert_eq!(summarize_report(&payment.settle_transactions(session).await), "ACSC");
-        pending_link.await
-    });
-    assert!(summarize_report(&report).starts_with(CONFLICT), "{report:?}");
+fn a_leg_that_an_equal_payment_overtakes_is_a_duplicate_only_of_the_other_type() {
+    let other_type = build_minimal_credit(CreditType::Pacs009, IdElement::EndToEndId);
+    for (payment, expected) in
+        [(build_attempt(1), ["RJCT AB03", "RJCT ED05"]), (other_type, [CONFLICT; 2])]
+    {
+        let fixture = Fixture::with_elements([Uetr, IdElement::EndToEndId]);
+        let configuration = fixture.access_chain(|chain| chain.get_configuration());
+        let legs = [build_attempt(2), build_attempt(3)];
+        let [mut link, payment] = [&legs[..], &[payment]].map(|credits| {
+            let text = format_message(DEBTOR, &Vec::from_iter(credits.iter().map(|x| (*x).into())));
+            PreparedMessage::new(Routing::new(&configuration, START_TIME_MS), DEBTOR, &text.into())
+        });
+        link.link_transactions(MessageLink::Transactions);
+        let reports = fixture.run_session(DEBTOR, async |session| {
+            let mut pending_link = pin!(link.settle_transactions(session));
+            // The second leg's look-up starts after the first leg has selected its key.
+            poll_fn(|context| {
+                assert!(pending_link.as_mut().poll(context).is_pending());
+                match session.lookup_count.load(Ordering::Relaxed) {
+                    ..2 => Poll::Pending,
+                    _ => Poll::Ready(()),
+                }
+            })
+            .await;
+            assert_eq!(summarize_report(&payment.settle_transactions(session).await), "ACSC");
+            [pending_link.await, link.settle_transactions(session).await]
+        });
+        for report in reports {
+            assert_eq!(summarize_report(&report), expected.join(", "));
+        }
+        assert_eq!(fixture.get_net_paid_amount(), 100);
+    }
 }
 
 #[test]
@@ -403,12 +410,51 @@ fn known_issue_an_altered_copy_of_an_unreadable_old_payment_pays_again() {
     assert_eq!(fixture.get_net_paid_amount(), 200);
 }
 
-/// The setting is in each connector's own file, and decides which keys it derives.
-#[test]
-fn known_issue_a_regenerated_uetr_pays_again_through_a_connector_with_another_setting() {
+/// Returns a network on which `Credit::new(1)` has settled with the setting `is_unique`, which has changed since.
+fn change_setting_after_payment(is_unique: bool) -> Fixture {
     let fixture = Fixture::new(Uetr);
+    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = is_unique);
     fixture.settle_transaction(DEBTOR, Credit::new(1));
-    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = false);
+    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = !is_unique);
+    fixture
+}
+
+#[test]
+fn a_reusable_transaction_id_stops_a_copy_of_a_payment_that_has_it_as_a_key() {
+    let fixture = change_setting_after_payment(true);
+    let build_copy = |number| Credit { uetr: Some(Uuid(number)), ..Credit::new(1) };
+    let reuse = Credit { message_id: 9, ..build_copy(6) };
+    fixture.assert_answers(
+        DEBTOR,
+        [
+            (build_submission(Credit::new(1)), "ACSC"),
+            (build_submission(build_copy(2)), CONFLICT),
+            (Request::Resolve(vec![build_copy(3).into()]), CONFLICT),
+            (build_submission(Credit { amount: 60, ..build_copy(4) }), "ACSC"),
+            (build_submission(Credit { end_to_end_id: Order(9), ..build_copy(5) }), "ACSC"),
+            (build_submission(reuse), "ACSC"),
+        ],
+    );
+    let message = format_message(DEBTOR, &[build_copy(7).into(), Credit::new(8).into()]);
+    let summary = submit_linked(&fixture, &message, MessageLink::Transactions);
+    assert_eq!(summary, format!("{CONFLICT}, RJCT ED05"));
+
+    fixture.access_chain(|chain| chain.replace_lost_key(DEBTOR));
+    fixture.assert_answers(
+        DEBTOR,
+        [
+            (build_submission(build_copy(2)), CONFLICT),
+            (build_submission(build_copy(9)), UNVERIFIED),
+            (Request::Resolve(vec![build_copy(9).into()]), "RJCT AB03"),
+        ],
+    );
+    assert_eq!(fixture.get_net_paid_amount(), 360);
+}
+
+/// See `journal/bug-copy-under-another-setting.md`.
+#[test]
+fn known_issue_a_regenerated_uetr_pays_again_through_a_connector_that_lacks_its_banks_setting() {
+    let fixture = change_setting_after_payment(false);
     fixture.settle_transaction(DEBTOR, Credit { uetr: Some(Uuid(2)), ..Credit::new(1) });
     assert_eq!(fixture.get_net_paid_amount(), 200);
 }

@@ -1,0 +1,81 @@
+//! Stops a copy of a payment that was made while its member's `TxId`s counted as unique.
+//!
+//! Such a payment has its `TxId` as a key, and no copy key. The member may have changed `unique_transaction_id` since,
+//! or its connectors may disagree on it.
+
+use pelham_client::{CertifiedEntry, Transfer};
+use pelham_iso20022::IdElement;
+use pelham_types::{Role, TransferId};
+
+use super::transaction::PreparedTransaction;
+use crate::{
+    Ledger, Unavailable,
+    legacy::{self, Content},
+    links::follow_links,
+};
+
+/// What the holder of a transaction's reusable `TxId` is to that transaction.
+pub(super) enum TransactionIdHolder {
+    /// There is none, or it is another payment.
+    Unrelated,
+    /// The transaction is a copy of the payment with this key.
+    Original(TransferId),
+    /// The two differ at most in values that only this payment's payload has, and its key is lost.
+    Unverified(Box<CertifiedEntry>),
+}
+
+impl TransactionIdHolder {
+    /// Gives a copy the key of its original, so that the ledger skips it and its id is closed as a duplicate.
+    pub fn apply_to(&self, transfer: Transfer) -> Transfer {
+        match *self {
+            Self::Original(key) => {
+                Transfer { keys: vec![key], is_last_key_shared: false, ..transfer }
+            }
+            _ => transfer,
+        }
+    }
+}
+
+impl PreparedTransaction {
+    /// Compares the transaction `id` with the payment that has its `TxId`, if the member may reuse that.
+    pub async fn inspect_transaction_id(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+    ) -> Result<TransactionIdHolder, Unavailable> {
+        let (references, member) = (&self.transaction.references, ledger.get_member());
+        let key = references.derive_id(IdElement::TransactionId).filter(|key| *key != id);
+        let element = ledger.get_known_elements().get_element(self.transaction.get_type_name());
+        let (Some(key), Some(payment), Some(IdElement::Uetr), false) =
+            (key, self.payment, element, ledger.has_unique_transaction_id())
+        else {
+            return Ok(TransactionIdHolder::Unrelated);
+        };
+        if !ledger.has_entry(key).await? {
+            return Ok(TransactionIdHolder::Unrelated);
+        }
+        let holder = ledger.find_entry(member, key, 0).await?.ok_or(Unavailable)?;
+        let latest = follow_links(ledger, holder).await?;
+        let first = latest.get_first_entry();
+        let (entry, instruction) = (first.get_entry(), &first.get_entry().instruction);
+        let hashes = self.transaction.compute_reference_hashes(member, instruction.id);
+        let may_be_original = instruction.id != id
+            && entry.get_role() == Role::Payment
+            && entry.outcome.takes_keys()
+            && payment.has_values(instruction)
+            && instruction.reference_hashes.transaction_id == hashes.transaction_id
+            && instruction.reference_hashes.end_to_end_id == hashes.end_to_end_id;
+        if !may_be_original {
+            return Ok(TransactionIdHolder::Unrelated);
+        }
+        Ok(match legacy::fetch_content(ledger, first).await? {
+            Content::Transaction(stored) if self.transaction.has_copy_key_of(&stored, &payment) => {
+                TransactionIdHolder::Original(key)
+            }
+            Content::KeyLost if !self.is_resolution && !ledger.has_entry(id).await? => {
+                TransactionIdHolder::Unverified(latest.into())
+            }
+            _ => TransactionIdHolder::Unrelated,
+        })
+    }
+}
