@@ -26,6 +26,6 @@ The comparison in `own_legs.rs` accepts any member as the former creditor of ano
 **Fix.** One comparison serves `/v1/links`, a message's `legs` and the commands. A document is a repeat only if the certified digest follows from it, with each creditor replaced by a member that has had an entry for the named bank. [Tombstones](directory-tombstones.md) supply those members after an undated move. A message's transactions must also be exactly the document's own legs.
 
 **Limits.** Under rule version 4 a removal leaves no tombstone. After such a removal by 0.7.0, a retry gets 400, or `conflict` with the leg's outcome.
-The digest covers members and not names, so a change to another bank of the same member, or of a former one, cannot be detected.
+The digest covers members and not names, so a change to another bank of the same member is a repeat. [A marker](bug-link-after-a-branch-gets-an-entry.md) detects one to a bank that has left that member.
 
 **Tests.** `a_corrected_creditor_that_has_never_moved_is_a_conflict` and `a_refused_document_has_certified_legs_only_if_it_is_that_link`.

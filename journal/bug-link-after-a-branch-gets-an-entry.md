@@ -10,8 +10,18 @@ It gets RJCT AM05 with `ORIGINAL-ACSC`, and `submit --link` exits with 1. Withou
 
 **Fix.** `with_creditor_names` also counts the account that the name stands for without the directory.
 
-**Test.** `a_leg_stays_a_repeat_if_another_legs_creditor_branch_leaves_its_head_office`.
+**That reopened one case of changed links**, as a model tester found. A document whose creditor was corrected from the head office to a branch at another member got the earlier link's `settled`, although the branch's member got nothing.
+So did one that was corrected from a member to its former participant. A retry and a correction leave the same configuration and the same digest, which covers members and not banks.
 
-**What stays open.** A model tester of this fix found that it reopens one case of changed links. If the branch has had its entry all along, a document whose creditor is corrected from the head office to that branch gets the earlier link's `settled`, although the branch's member got nothing.
-The two histories leave the same configuration and the same digest, so only the height of each entry could separate them. The fix stays, because an unchanged retry is the more frequent request.
-`known_issue_a_creditor_corrected_to_its_branch_at_another_member_counts_as_a_repeat` shows it.
+**Second fix.** With its legs, each debtor sends a marker whose id follows from the link's digest, and whose fingerprint covers the names of the other debtors' creditors. A document with another digest is a repeat only if it has those names.
+The first version asked for the marker only if another debtor's creditor differed. It passed its test and failed on real processes, because a connector parses a retry a second time with the head office as the creditor.
+
+| other option | why not |
+| --- | --- |
+| the height of each directory entry | needs a new format and rule version 5, and misses a correction that follows the move |
+| the names in the leg's own fingerprint | a retry that spells a bank differently would be a conflict even without a move |
+| a public hash of the names | members could confirm a guessed participant |
+
+**Cost.** One more entry for each debtor of a link with several debtors. It is sent with the legs, so it adds no commit. A link of 0.7.0 has no marker, and neither has one whose process ended before sending it. These, and a link whose fingerprint key is lost, are compared as before.
+
+**Tests.** `another_legs_moved_creditor_is_a_repeat_only_if_the_link_has_named_that_bank` and `a_link_without_a_marker_stays_a_repeat_if_another_legs_creditor_moves`.

@@ -5,6 +5,8 @@ mod own_legs;
 use std::collections::{BTreeMap, BTreeSet};
 
 use pelham_client::{LinkedTransfers, Mode, Transfer, TransferResult};
+use pelham_crypto::hash_value;
+use pelham_iso20022::derive_custom_id;
 use pelham_types::{
     AccountId, Configuration, Link, LinkLeg, MAX_LINK_LEGS, TransferId, input::parse_member,
 };
@@ -24,8 +26,17 @@ pub struct LinkDocument {
     legs: Vec<(AccountId, Transfer)>,
     link: Link,
     timeout_ms: Option<u32>,
-    /// By a leg's debtor and id, the members that may have settled for its creditor bank under an earlier directory.
-    former_creditors: BTreeMap<(AccountId, TransferId), Vec<AccountId>>,
+    /// By a leg's debtor and id.
+    creditors: BTreeMap<(AccountId, TransferId), CreditorBank>,
+}
+
+/// The bank that a leg names as its creditor.
+#[derive(Clone, Debug)]
+struct CreditorBank {
+    /// In upper case.
+    name: String,
+    /// The members that may have settled for it under an earlier directory.
+    former_members: Vec<AccountId>,
 }
 
 /// The transfers of one request.
@@ -47,7 +58,7 @@ impl LinkDocument {
                 "a link needs 2 to {MAX_LINK_LEGS} legs with distinct ids, and this one has {count}"
             )
         })?;
-        Ok(Self { legs, link, timeout_ms, former_creditors: BTreeMap::new() })
+        Ok(Self { legs, link, timeout_ms, creditors: BTreeMap::new() })
     }
 
     /// States the creditor bank of each leg by its name, so that a retry is recognized after that bank has moved.
@@ -59,9 +70,10 @@ impl LinkDocument {
         for ((debtor, leg), name) in self.legs.iter().zip(names) {
             // Before it had an entry, a branch was paid through its head office, and a removed member directly.
             let entries = configuration.directory.iter_history(name.trim());
-            let members =
+            let former_members =
                 entries.map(|x| x.member).chain(parse_member(configuration, name).ok()).collect();
-            self.former_creditors.insert((*debtor, leg.id), members);
+            let name = name.trim().to_uppercase();
+            self.creditors.insert((*debtor, leg.id), CreditorBank { name, former_members });
         }
         self
     }
@@ -69,9 +81,24 @@ impl LinkDocument {
     /// Returns each member that may have been the creditor of the leg at `index`, starting with the current one.
     fn list_possible_creditors(&self, index: usize) -> Vec<AccountId> {
         let (debtor, leg) = &self.legs[index];
-        let former = self.former_creditors.get(&(*debtor, leg.id)).into_iter().flatten().copied();
+        let former = self
+            .creditors
+            .get(&(*debtor, leg.id))
+            .into_iter()
+            .flat_map(|x| x.former_members.iter().copied());
         let others = BTreeSet::from_iter(former.filter(|member| *member != leg.creditor));
         [leg.creditor].into_iter().chain(others).collect()
+    }
+
+    /// Returns the marker by which `member` records the banks that its document for `link` names in the other debtors'
+    /// legs. The link's digest covers only their members. The names are in the fingerprint, which no other member can
+    /// test. This is a stored format.
+    fn build_marker(&self, member: AccountId, link: Link) -> Option<Transfer> {
+        let banks = self.creditors.iter().filter(|((debtor, _), _)| *debtor != member);
+        let names = Vec::from_iter(banks.map(|(leg, bank)| (leg, &bank.name)));
+        let marker = Transfer::new_marker(derive_custom_id("pelham/link/banks", &link), [0; 16]);
+        (!names.is_empty())
+            .then(|| marker.with_content_digest(hash_value("pelham/link/names", &names)))
     }
 
     /// Returns this link with `transfers` as the legs of `member`. Of two deadlines or timeouts, the
@@ -93,7 +120,7 @@ impl LinkDocument {
         let legs = transfers.into_iter().map(apply_deadline).chain(other_legs).collect();
         let document = Self::new(legs, timeout_ms.into_iter().chain(self.timeout_ms).min()).ok();
         (document.filter(|document| document.link == self.link))
-            .map(|document| Self { former_creditors: self.former_creditors.clone(), ..document })
+            .map(|document| Self { creditors: self.creditors.clone(), ..document })
             .ok_or_else(|| "the member's legs of the link differ from the transactions".into())
     }
 

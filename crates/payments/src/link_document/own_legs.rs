@@ -71,8 +71,12 @@ impl OwnLegs {
         match &self.transfers {
             LegTransfers::Immediate(link) => ledger.submit_link(link.clone()).await,
             LegTransfers::Reserved(transfers) => {
-                let results = transfers.iter().map(|leg| ledger.submit_transfer(leg.clone()));
-                join_all(Vec::from_iter(results)).await
+                let marker = self.document.build_marker(ledger.get_member(), self.document.link);
+                let items = transfers.iter().cloned().chain(marker);
+                let results = items.map(|transfer| ledger.submit_transfer(transfer));
+                let mut results = join_all(Vec::from_iter(results)).await;
+                results.truncate(transfers.len());
+                results
             }
         }
     }
@@ -92,13 +96,15 @@ impl OwnLegs {
         let is_own = |index: &usize| legs[*index].0 == ledger.get_member();
         let own_entries = (0..legs.len()).filter(is_own).map(|index| entries[index].clone());
         let Some(own_entries) = own_entries.collect::<Option<Vec<_>>>() else { return Ok(None) };
-        let link = get_link(&own_entries[0]);
-        if link.is_none() || own_entries.iter().any(|entry| get_link(entry) != link) {
+        let Some(link) = get_link(&own_entries[0]) else { return Ok(None) };
+        if own_entries.iter().any(|entry| get_link(entry) != Some(link)) {
             return Ok(None);
         }
         let list_candidates = |index: usize| {
             let mut candidates = self.document.list_possible_creditors(index);
-            if let Some(entry) = entries[index].as_ref().filter(|entry| get_link(entry) == link) {
+            if let Some(entry) =
+                entries[index].as_ref().filter(|entry| get_link(entry) == Some(link))
+            {
                 let creditor = entry.get_entry().instruction.creditor;
                 candidates = Vec::from_iter(
                     (is_own(&index) || candidates.contains(&creditor)).then_some(creditor),
@@ -114,9 +120,29 @@ impl OwnLegs {
                 leg.creditor = creditors[number % creditors.len()];
                 number /= creditors.len();
             }
-            Link::new(&terms) == link
+            Link::new(&terms) == Some(link)
         });
+        let is_repeat = is_repeat && !self.names_other_banks(ledger, link, min_height).await?;
         Ok(is_repeat.then_some(own_entries))
+    }
+
+    /// Returns whether the member's document for `link` has named other banks than this one. Release 0.7.0 wrote no
+    /// marker, and without it or its key only the directory's history is compared.
+    async fn names_other_banks(
+        &self,
+        ledger: &impl Ledger,
+        link: Link,
+        min_height: Height,
+    ) -> Result<bool, Unavailable> {
+        let member = ledger.get_member();
+        let Some(marker) = self.document.build_marker(member, link) else { return Ok(false) };
+        let Some(entry) = ledger.find_entry(member, marker.id, min_height).await? else {
+            return Ok(false);
+        };
+        match ledger.compare_entry(&marker, entry).await {
+            TransferResult::Unknown => Err(Unavailable),
+            result => Ok(matches!(result, TransferResult::Conflict(_))),
+        }
     }
 
     /// Returns whether the member has submitted this link under any directory.

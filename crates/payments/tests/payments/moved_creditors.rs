@@ -201,60 +201,63 @@ fn a_notice_is_not_delivered_again_once_its_receiver_is_a_member() {
     }
 }
 
-#[test]
-fn a_leg_stays_a_repeat_if_another_legs_creditor_branch_leaves_its_head_office() {
-    const BRANCH: &str = "BKABZZ00123";
-    let fixture = Fixture::new(Uetr);
-    let mut legs = [
-        (DEBTOR, Transfer::new(CREDITOR, EUR, 7)),
-        (OTHER_DEBTOR, Transfer::new(CREDITOR, EUR, 5)),
-    ];
-    for member in [OTHER_DEBTOR, DEBTOR] {
-        submit_legs(&fixture, member, &legs);
-    }
-    let entry = DirectoryEntry {
-        identifier: BRANCH.into(),
-        name: String::new(),
-        member: AccountId(2),
-        first_date: 0,
-        last_date: None,
-        payment_limits: Vec::new(),
-    };
-    let operation = Operation::ChangeDirectory { added: vec![entry], removed: Vec::new() };
-    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
-    (legs[1].1.creditor, legs[1].1.has_indirect_creditor) = (AccountId(2), true);
+/// Submits a link in which [`OTHER_DEBTOR`] pays the bank `name` at `creditor`, and returns the result of `member`.
+fn submit_named_link(
+    fixture: &Fixture,
+    member: AccountId,
+    name: &str,
+    creditor: AccountId,
+) -> TransferResult {
+    let build_leg = |creditor, id| Transfer::new(creditor, EUR, 7).with_id(derive_transfer_id(id));
+    let legs = vec![(DEBTOR, build_leg(CREDITOR, "A")), (OTHER_DEBTOR, build_leg(creditor, "B"))];
     let configuration = fixture.access_chain(|chain| chain.get_configuration());
-    let document = LinkDocument::new(legs.to_vec(), None).unwrap();
-    let document = document.with_creditor_names(&configuration, ["BKABZZ00", BRANCH]);
-    let own_legs = document.into_own_legs(DEBTOR).unwrap();
-    let results = fixture.run_session(DEBTOR, async |session| own_legs.settle_legs(session).await);
-    assert!(matches!(results[..], [TransferResult::Certified(_)]), "{results:?}");
+    let document = LinkDocument::new(legs, None).unwrap();
+    let document = document.with_creditor_names(&configuration, ["BKABZZ00", name]);
+    let own_legs = document.into_own_legs(member).unwrap();
+    fixture.run_session(member, async |session| own_legs.settle_legs(session).await).remove(0)
 }
 
-/// See `journal/bug-link-after-a-branch-gets-an-entry.md`.
+/// The link first names the bank itself, or the member that settled for it. Both leave the same digest and directory.
 #[test]
-fn known_issue_a_creditor_corrected_to_its_branch_at_another_member_counts_as_a_repeat() {
-    const BRANCH: &str = "BKABZZ00123";
-    let fixture = Fixture::new(Uetr);
-    let entry = DirectoryEntry {
-        identifier: BRANCH.into(),
-        name: String::new(),
-        member: AccountId(2),
-        first_date: 0,
-        last_date: None,
-        payment_limits: Vec::new(),
-    };
-    let operation = Operation::ChangeDirectory { added: vec![entry], removed: Vec::new() };
-    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
-    let mut legs = [DEBTOR, OTHER_DEBTOR].map(|debtor| (debtor, Transfer::new(CREDITOR, EUR, 7)));
-    for member in [OTHER_DEBTOR, DEBTOR] {
-        submit_legs(&fixture, member, &legs);
+fn another_legs_moved_creditor_is_a_repeat_only_if_the_link_has_named_that_bank() {
+    for bank in ["BKABZZ00123", "CREDZZ00"] {
+        for (first_name, is_repeat) in [(bank, true), ("BKABZZ00", false)] {
+            let fixture = Fixture::new(Uetr);
+            move_bank(&fixture, Some(CREDITOR));
+            for member in [OTHER_DEBTOR, DEBTOR] {
+                submit_named_link(&fixture, member, first_name, CREDITOR);
+            }
+            let entry = DirectoryEntry {
+                identifier: bank.into(),
+                name: String::new(),
+                member: AccountId(2),
+                first_date: 0,
+                last_date: None,
+                payment_limits: Vec::new(),
+            };
+            let operation =
+                Operation::ChangeDirectory { added: vec![entry], removed: vec![bank.into()] };
+            fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+            let result = submit_named_link(&fixture, DEBTOR, &bank.to_lowercase(), AccountId(2));
+            match is_repeat {
+                true => assert!(matches!(result, TransferResult::Certified(_)), "{result:?}"),
+                false => assert!(matches!(result, TransferResult::Conflict(_)), "{result:?}"),
+            }
+            assert_eq!(fixture.get_net_paid_amount(), 7);
+        }
     }
-    (legs[1].1.creditor, legs[1].1.has_indirect_creditor) = (AccountId(2), true);
-    let configuration = fixture.access_chain(|chain| chain.get_configuration());
-    let document = LinkDocument::new(legs.to_vec(), None).unwrap();
-    let document = document.with_creditor_names(&configuration, ["BKABZZ00", BRANCH]);
-    let own_legs = document.into_own_legs(DEBTOR).unwrap();
-    let results = fixture.run_session(DEBTOR, async |session| own_legs.settle_legs(session).await);
-    assert!(matches!(results[..], [TransferResult::Certified(_)]), "{results:?}");
+}
+
+#[test]
+fn a_link_without_a_marker_stays_a_repeat_if_another_legs_creditor_moves() {
+    let fixture = Fixture::new(Uetr);
+    move_bank(&fixture, Some(CREDITOR));
+    let indirect = Transfer { has_indirect_creditor: true, ..Transfer::new(CREDITOR, EUR, 5) };
+    let mut legs = [(DEBTOR, Transfer::new(CREDITOR, EUR, 7)), (OTHER_DEBTOR, indirect)];
+    let unnamed = LinkDocument::new(legs.to_vec(), None).unwrap().into_own_legs(DEBTOR).unwrap();
+    fixture.run_session(DEBTOR, async |session| unnamed.settle_legs(session).await);
+    move_bank(&fixture, Some(AccountId(2)));
+    legs[1].1.creditor = AccountId(2);
+    let results = submit_legs(&fixture, DEBTOR, &legs);
+    assert!(!matches!(results[..], [TransferResult::Conflict(_)]), "{results:?}");
 }
