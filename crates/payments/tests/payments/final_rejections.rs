@@ -293,7 +293,7 @@ fn a_resent_cancellation_request_reports_its_cancellation_after_its_receiver_has
 }
 
 /// Returns a request to pay, which names no payment.
-fn build_payment_request(sender: &str, receiver: &str) -> String {
+pub fn build_payment_request(sender: &str, receiver: &str) -> String {
     let [from, to] = [sender, receiver]
         .map(|bic| format!("<FIId><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></FIId>"));
     let document = PAIN013.split_once("?>").unwrap().1.replace("BKAAZZ00", receiver);

@@ -5,6 +5,7 @@
 mod checker;
 mod generator;
 mod history;
+mod moves;
 mod simulation;
 
 use std::{collections::BTreeSet, env, ops::Range, thread};
@@ -36,17 +37,28 @@ fn select_seeds() -> (Range<u64>, usize) {
     (first..first + count, thread::available_parallelism().unwrap().get())
 }
 
-#[test]
-fn concurrent_requests_keep_every_property() {
+/// Returns the selected seeds for which `is_failed` holds.
+fn list_failed_seeds(is_failed: fn(&u64) -> bool) -> BTreeSet<u64> {
     let (seeds, thread_count) = select_seeds();
-    let failed_seeds: BTreeSet<u64> = thread::scope(|scope| {
+    thread::scope(|scope| {
         let threads = Vec::from_iter((0..thread_count).map(|index| {
             let seeds = seeds.clone().skip(index).step_by(thread_count);
-            let is_failed = |seed: &u64| !find_violations(*seed, None).1.is_empty();
             scope.spawn(move || Vec::from_iter(seeds.filter(is_failed)))
         }));
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    });
+    })
+}
+
+#[test]
+fn repeated_orders_keep_their_results_while_their_banks_move() {
+    let failed_seeds = list_failed_seeds(|seed| moves::find_violation(*seed).is_some());
+    let violation = failed_seeds.first().and_then(|seed| moves::find_violation(*seed));
+    assert!(violation.is_none(), "{} seeds failed; {}", failed_seeds.len(), violation.unwrap());
+}
+
+#[test]
+fn concurrent_requests_keep_every_property() {
+    let failed_seeds = list_failed_seeds(|seed| !find_violations(*seed, None).1.is_empty());
     let Some(&first_seed) = failed_seeds.first() else { return };
     println!("{}", simulate_seed(first_seed, None));
     for &seed in failed_seeds.iter().take(40) {
