@@ -55,6 +55,8 @@ impl PreparedTransaction {
             return Ok(TransactionIdHolder::Unrelated);
         }
         let holder = ledger.find_entry(member, key, 0).await?.ok_or(Unavailable)?;
+        // Any other holder is the id of the other message type, whose copies the type key stops.
+        let is_key = holder.get_entry().get_role() == Role::Key;
         let latest = follow_links(ledger, holder).await?;
         let first = latest.get_first_entry();
         let (entry, instruction) = (first.get_entry(), &first.get_entry().instruction);
@@ -72,7 +74,7 @@ impl PreparedTransaction {
             Content::Transaction(stored) if self.transaction.has_copy_key_of(&stored, &payment) => {
                 TransactionIdHolder::Original(key)
             }
-            Content::KeyLost if !self.is_resolution && !ledger.has_entry(id).await? => {
+            Content::KeyLost if is_key && !self.is_resolution && !ledger.has_entry(id).await? => {
                 TransactionIdHolder::Unverified(latest.into())
             }
             _ => TransactionIdHolder::Unrelated,
