@@ -8,8 +8,9 @@ groups:
         for: 30s
         annotations:
           summary: The validator does not answer. The last line of its log names the cause.
+      # A validator that keeps restarting alternates between both conditions.
       - alert: PelhamValidatorNotReady
-        expr: pelham_ready == 0
+        expr: pelham_ready == 0 or up{job="pelham"} == 0
         for: 1m
         annotations:
           summary: The validator serves no current data. /readyz gives the reason.
@@ -87,8 +88,11 @@ groups:
         for: 6m
         annotations:
           summary: A validator keeps sealing bundles whose key or approvals have no authority.
+      # The baseline is the value of 10 minutes ago, also across an outage, or else the first one.
       - alert: PelhamConfigurationChanged
-        expr: pelham_configuration_height > max_over_time(pelham_configuration_height[1h] offset 10m)
+        expr: >-
+          pelham_configuration_height > (max_over_time(pelham_configuration_height[7d] offset 10m)
+          or min_over_time(pelham_configuration_height[10m]))
         annotations:
           summary: Members, keys or currencies have changed. Compare `pelham configuration` with the announced changes.
       - alert: PelhamClockStepped

@@ -24,6 +24,33 @@ tests:
           - exp_labels: {}
             exp_annotations:
               summary: The validator serves no current data. /readyz gives the reason.
+  # A validator that stops during each start answers every other scrape.
+  - interval: 10s
+    input_series:
+      - {series: 'up{job="pelham"}', values: 1 0 1 0 1 0 1 0 1}
+      - {series: 'pelham_ready{job="pelham"}', values: 1 stale 0 stale 0 stale 0 stale 0}
+    alert_rule_test:
+      - {alertname: PelhamValidatorNotReady, eval_time: 1m}
+      - alertname: PelhamValidatorNotReady
+        eval_time: 1m20s
+        exp_alerts:
+          - exp_labels: {job: pelham}
+            exp_annotations:
+              summary: The validator serves no current data. /readyz gives the reason.
+  # A change soon after the first scrape, and one during an outage of two hours.
+  - interval: 1m
+    input_series:
+      - {series: 'pelham_configuration_height', values: 5 5 7x20 _x120 9x20}
+    alert_rule_test:
+      - {alertname: PelhamConfigurationChanged, eval_time: 1m}
+      - alertname: PelhamConfigurationChanged
+        eval_time: 2m
+        exp_alerts: &configuration_changed
+          - exp_annotations:
+              summary: Members, keys or currencies have changed. Compare `pelham configuration` with the announced changes.
+      - {alertname: PelhamConfigurationChanged, eval_time: 13m}
+      - {alertname: PelhamConfigurationChanged, eval_time: 144m, exp_alerts: *configuration_changed}
+      - {alertname: PelhamConfigurationChanged, eval_time: 154m}
   - interval: 1m
     input_series:
       - {series: 'pelham_connected_peers', values: 3 3 2x5}

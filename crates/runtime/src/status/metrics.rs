@@ -248,8 +248,10 @@ impl Encoder {
                 self.write_metric(name, help, kind, value)?;
             }
         }
-        for (name, help, value_ms) in report.list_time_gauges() {
-            self.write_metric(name, help, "gauge", value_ms as f64 / 1000.0)?;
+        if report.phase != STARTING {
+            for (name, help, value_ms) in report.list_time_gauges() {
+                self.write_metric(name, help, "gauge", value_ms as f64 / 1000.0)?;
+            }
         }
         let help = "The time from accepting a bundle to its certificate";
         let metric = ("receipt_latency_seconds", help, &report.gateway.latency);

@@ -17,4 +17,4 @@ pub(crate) use advertisement::Advertisement;
 pub(crate) use metrics::Encoder;
 pub(crate) use server::{StatusSource, start_server};
 pub(crate) use service_probes::start_service_probes;
-pub(crate) use shared::SharedStatus;
+pub(crate) use shared::{SharedStatus, StartStage};
