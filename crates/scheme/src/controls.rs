@@ -49,6 +49,7 @@ pub struct ControlRequest {
     /// Of a bilateral limit: a BIC, a clearing id or a member index.
     pub creditor: Option<String>,
     /// Of an outflow or bilateral limit, unless `off`.
+    #[schema(format = Int64, maximum = 4_294_967_295_u32)]
     pub window_ms: Option<u32>,
     /// Of `acceptance`: the time for an answer. The default is 20,000.
     pub timeout_ms: Option<u32>,
@@ -107,6 +108,7 @@ struct WindowLimitView {
     #[serde(skip_serializing_if = "Option::is_none")]
     creditor: Option<u16>,
     amount: String,
+    #[schema(format = Int64)]
     window_ms: u32,
     /// The net outflow that counts against `amount`, without open reservations.
     used: String,

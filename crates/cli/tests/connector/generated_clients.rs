@@ -34,6 +34,27 @@ fn every_successful_response_has_one_type_that_generators_can_read() {
 }
 
 #[test]
+fn the_document_has_the_statuses_of_an_outage_and_the_range_of_a_window() {
+    let cluster = TestCluster::create();
+    let connector = TestConnector::start(&cluster, 0, "--timeout 1");
+    let document = connector.get_path("/openapi.json").expect_json(200);
+    let leg = json!({"id": "A", "creditor": "1", "amount": "1", "currency": "EUR"});
+    for (path, body) in [
+        ("/v1/answers", json!({"answers": [{"debtor": "1", "id": "A", "answer": "accept"}]})),
+        ("/v1/messages", json!({"xml": PACS008, "legs": [leg]})),
+    ] {
+        let status = connector.post_once(path, &body).status.to_string();
+        let responses = &document["paths"][path]["post"]["responses"];
+        assert!(responses.get(&status).is_some(), "{path} does not declare {status}");
+    }
+    // A window of 25 days exceeds int32.
+    for name in ["ControlRequest", "WindowLimit"] {
+        let schema = &document["components"]["schemas"][name]["properties"]["window_ms"];
+        assert_eq!(schema["format"], "int64", "{name}");
+    }
+}
+
+#[test]
 fn a_message_has_one_outcome_in_json_and_in_xml() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");

@@ -50,7 +50,7 @@ pub(super) fn build_base_document() -> openapi::OpenApi {
     ApiDocument::openapi()
 }
 
-/// Adds the refusals that come from the token check, the extractors and the reading of a body.
+/// Adds the refusals that come from the token check, the extractors, and reading and checking a body.
 fn add_shared_responses(operation: &mut Operation) {
     let has_body = operation.request_body.is_some();
     let has_input = has_body || operation.parameters.as_ref().is_some_and(|list| !list.is_empty());
@@ -65,6 +65,7 @@ fn add_shared_responses(operation: &mut Operation) {
             "The body exceeds 8 MiB, or a message 256 MiB; this request sent nothing",
         ),
         (has_body, "429", "Overloaded; this request sent nothing. Retry after Retry-After"),
+        (has_body, "503", "Too few validators answered; send it again after Retry-After"),
     ] {
         if is_possible {
             let responses = &mut operation.responses.responses;
