@@ -1,6 +1,7 @@
 //! The backend of a `file://` or `s3://` URL.
 
 use std::{
+    io,
     ops::Range,
     sync::{Arc, mpsc},
     time::{Duration, Instant},
@@ -162,15 +163,18 @@ impl RemoteBackend {
     }
 }
 
-/// An absent bucket is a wrong setting or an outage, and no evidence about the object.
+/// Returns whether the file system or the bucket itself has stated that an object does not exist. Any
+/// other 404, as of a proxy or for an absent bucket, is no evidence about the object.
 fn is_absent_object(error: &Error) -> bool {
-    matches!(error, Error::NotFound { .. }) && !error.to_string().contains("NoSuchBucket")
+    matches!(error, Error::NotFound { source, .. }
+        if source.is::<io::Error>() || source.to_string().contains("NoSuchKey"))
 }
 
-/// The answer to a HEAD request has no body, so a GET request fetches the reason for a refusal.
+/// The answer to a HEAD request has no body, so a GET request fetches the reason for a refusal or a 404.
 async fn check_object(store: Arc<dyn ObjectStore>, path: Path) -> Result<(), Error> {
     match store.head(&path).await {
-        Err(Error::PermissionDenied { .. } | Error::Unauthenticated { .. }) => {
+        Err(error) if is_absent_object(&error) => Err(error),
+        Err(Error::PermissionDenied { .. } | Error::Unauthenticated { .. } | Error::NotFound { .. }) => {
             store.get(&path).await.map(drop)
         }
         result => result.map(drop),
@@ -189,9 +193,7 @@ async fn read_range(
     match store.head(&path).await {
         // A truncated object is damage, not an outage.
         Ok(metadata) if metadata.size <= range.start => Ok(Bytes::new()),
-        Err(absence @ Error::NotFound { .. }) if !matches!(error, Error::NotFound { .. }) => {
-            Err(absence)
-        }
+        Err(absence) if is_absent_object(&absence) => Err(absence),
         _ => Err(error),
     }
 }
@@ -268,16 +270,16 @@ impl ArchiveBackend for RemoteBackend {
             }
         };
         let (optional, range) = (join_all(optional.iter().map(read_optional)), needed.1.clone());
-        // No object has this path, so `NotFound` shows that the archive answers reads.
+        // No object has this path, so its absence shows that the archive answers reads.
         let control_path = self.build_path(&format!("{}.{PROBE_NAME}", needed.0));
         // The inner error is specific to the object, so it must not make the limiter refuse others.
         let read_ranges = |store: Arc<dyn ObjectStore>, path| async move {
             let read_needed = read_range(store.clone(), path, range);
             match tokio::try_join!(read_needed, async { Ok(optional.await) }) {
                 Ok((first, others)) => Ok(Ok([first].into_iter().chain(others).collect())),
-                Err(error @ Error::NotFound { .. }) => Err(error),
+                Err(error) if is_absent_object(&error) => Err(error),
                 Err(error) => match store.get(&control_path).await {
-                    Err(Error::NotFound { .. }) => {
+                    Err(absence) if is_absent_object(&absence) => {
                         Ok(Err(ArchiveFailure::Unavailable(describe_error(&error))))
                     }
                     _ => Err(error),
@@ -290,26 +292,5 @@ impl ArchiveBackend for RemoteBackend {
 
     fn wait_for_retry(&self) {
         std::thread::sleep(read_limiter::RETRY_DELAY);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// `object_store` returns `NotFound` for every 404, with the response's body in its source. See
-    /// `journal/bug-proxy-404-marks-segments-lost.md`.
-    #[test]
-    #[should_panic(expected = "a proxy's 404 counts as an absent object")]
-    fn known_issue_a_404_of_a_proxy_marks_a_segment_as_lost() {
-        let build_error = |body: &str| Error::NotFound {
-            path: "log.00000001.segment".into(),
-            source: format!("Server returned non-2xx status code: 404 Not Found: {body}").into(),
-        };
-        assert!(is_absent_object(&build_error("<Error><Code>NoSuchKey</Code></Error>")));
-        assert!(
-            !is_absent_object(&build_error("404 page not found")),
-            "a proxy's 404 counts as an absent object"
-        );
     }
 }

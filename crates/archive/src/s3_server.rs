@@ -36,6 +36,8 @@ pub enum ServerFault {
     Hang,
     /// Answers that the bucket does not exist.
     AbsentBucket,
+    /// Answers each request for a key with this suffix with a plain-text 404, like a proxy without a route.
+    UnroutedObject(&'static str),
     /// Refuses every write.
     FullBucket,
     /// Delays every write by this time.
@@ -155,6 +157,10 @@ impl Handler {
         match fault {
             Some(ServerFault::Disconnect) => return Err(HttpError::new("injected".into())),
             Some(ServerFault::AbsentBucket) => return refuse_request(404, "NoSuchBucket"),
+            Some(ServerFault::UnroutedObject(suffix)) if request.uri().path().ends_with(suffix) => {
+                let body = String::from("404 page not found");
+                return Ok(Response::builder().status(404).body(body.into()).unwrap());
+            }
             Some(ServerFault::Hang) => std::future::pending().await,
             Some(ServerFault::StalledDownload)
                 if is_download && request.uri().path().contains(".part") =>

@@ -17,7 +17,7 @@ use pelham_execution::{
     testing::{TestChain, TestValidator},
 };
 use pelham_faultfs::MemoryFileSystem;
-use pelham_storage::measure_archive_wait;
+use pelham_storage::{StorageError, measure_archive_wait};
 use pelham_types::{AccountId, ValidatorIndex};
 
 use crate::{CHAIN, OWN_INDEX, Process, SEGMENT_BYTES, assert_damaged, assert_unavailable};
@@ -316,4 +316,27 @@ fn offline_object_fails_no_read_of_another_and_blocks_no_pass() {
     process.validator.restore_history(&CHAIN).unwrap();
     process.repair_chunks();
     process.check_all_data(200);
+}
+
+#[test]
+fn only_the_buckets_own_404_shows_that_an_object_is_absent() {
+    let server = S3Server::start();
+    let backend = server.connect_client(SECRET_KEY);
+    backend.create_object("intact", "content".into()).unwrap();
+    let read_object = |key: &str| {
+        let range = (key.to_owned(), 0..1);
+        let results = [
+            backend.read_object(key).map(drop),
+            backend.probe_range(&range).map(drop),
+            backend.read_ranges(&range, &[]).map(drop),
+        ];
+        results.map(|result| result.map_err(|failure| StorageError::from(failure).into()))
+    };
+    read_object("absent").into_iter().for_each(assert_damaged);
+    assert_eq!(backend.has_object("absent"), Ok(false));
+    for fault in [ServerFault::UnroutedObject("intact"), ServerFault::UnroutedObject(""), ServerFault::AbsentBucket] {
+        *server.fault.lock() = Some(fault);
+        read_object("intact").into_iter().for_each(assert_unavailable);
+        assert!(backend.has_object("intact").is_err(), "{fault:?}");
+    }
 }
