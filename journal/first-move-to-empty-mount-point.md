@@ -10,8 +10,12 @@ so that the hidden segments counted as lost and were restored from the peers. A 
 With such a copy below the mount point, an unmount of 20 s declared 27 intact segments lost and wrote 15 objects there, while `/status` showed a full margin and no error.
 That is worse than a visible refusal. The objects cannot distinguish the two cases: each location has only earlier disks' generations.
 
-**Still open.** The first move goes to the mount point, and after the mount the operator must create the object that `archive_error` names. Requiring an earlier disk's objects or a marker would stop two documented set-ups:
+**Fix for a replaced disk.** The evidence must outlive the disk, and cannot be in the archive. So the file `archive.used` beside the key file names the directory to which segments have moved.
+A data directory without a catalog refuses that directory while it has no segment of this validator. Both set-ups below have no such record.
+
+**Still open.** The very first move of a validator, or of one whose key file has moved without that record, goes to the mount point, and after the mount the operator must create the object that `archive_error` names. Requiring an earlier disk's objects or a marker would stop two documented set-ups:
 an archive that is added after a disk replacement, and a new validator. Both also have a snapshot, an empty catalog and an empty directory. See also `unlisted-generation-after-late-mount.md`.
 
-**Test.** `stale_copy_of_an_earlier_disks_archive_is_an_outage_and_no_loss` fails with the attempt. `known_issue_first_move_of_a_replaced_disk_accepts_an_empty_mount_point` and
-`known_issue_archive_is_refused_after_a_late_mount` show the bug.
+**Test.** `stale_copy_of_an_earlier_disks_archive_is_an_outage_and_no_loss` fails with the attempt. `replaced_disk_moves_no_segment_to_an_empty_mount_point` covers the fix.
+`known_issue_first_move_of_a_new_validator_accepts_an_empty_mount_point` and
+`known_issue_archive_is_refused_after_a_late_mount` show the rest.

@@ -12,5 +12,6 @@ The import tries every distinct description of a generation, because the objects
 
 **Cost.** One listing, and one read for each object, every 30 s. The import reads a resized log once for each description. The archive's format is unchanged.
 
-**Still open.** Nothing writes the object again once its data directory is lost too: `known_issue_generation_object_that_is_lost_with_its_disk_prevents_the_import`.
-A fix must parse the frames without their checksums, and verify each chunk against its root instead. That was not attempted.
+**If the data directory is lost too,** nothing writes the object again. So the import also lists the logs' directories, which costs two listings in each pass.
+For a generation without a description it parses the frames without their checksums, takes each segment's size from its length, and verifies each chunk against its root.
+`segments_are_imported_without_their_generation_objects` failed before, and `import_without_generation_objects_stores_no_damaged_chunk` fails without the verification.

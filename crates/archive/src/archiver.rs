@@ -169,18 +169,19 @@ impl Archiver {
         let (backend, probe_key) = (reader.get_backend()?, reader.get_probe_key());
         if !self.file_system.get_catalog().entries.is_empty() {
             if backend.has_object(&probe_key)? {
+                self.mount_check.iter().for_each(|check| check.record_use(self.file_system.owner));
                 return Ok(());
             }
             reader.check_archive()?;
         } else if let Some(mount_check) = &self.mount_check {
-            mount_check.check_mount()?;
+            mount_check.check_mount(self.file_system.owner)?;
         }
         backend.create_object(&probe_key, Bytes::from_static(b"Pelham archive\n"))?;
         Ok(read_new_object(backend, &probe_key)?.map(drop)?)
     }
 
     /// Writes the `generations/N` objects of this directory's segments again if they are missing,
-    /// unreadable or outdated. A later disk cannot import those segments without them.
+    /// unreadable or outdated. With them a later disk's import need not verify each chunk.
     pub fn restore_generations(&self) -> Result<()> {
         if self.file_system.get_catalog().entries.is_empty() {
             return Ok(());
@@ -308,6 +309,7 @@ impl Archiver {
         self.check_archive()?;
         self.archive_segments(series, indexes.clone(), store)?;
         self.remove_local_files(&Vec::from_iter(indexes.map(|index| series.get_file_name(index))))?;
+        self.mount_check.iter().for_each(|check| check.record_use(self.file_system.owner));
         // The first move changes the probe's key.
         self.check_archive()
     }

@@ -186,10 +186,11 @@ impl ChunkImporter {
 
     fn start_pass(&mut self) -> Result<Vec<(LogGeneration, ImportStep)>, StorageError> {
         self.has_unread_generation = false;
-        let logs = self.file_system.list_generations(|_| {
+        let mut logs = self.file_system.list_generations(|_| {
             self.has_unread_generation = true;
             self.reader.check_archive()
         })?;
+        logs.extend(self.file_system.list_undescribed_generations(&logs)?);
         let known_count = self.progress.len();
         logs.iter().for_each(|log| _ = self.progress.entry(log.clone()).or_default());
         if self.progress.len() > known_count {

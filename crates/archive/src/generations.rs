@@ -1,7 +1,8 @@
 //! The archive's own list of the generations that hold chunks, which outlives a disk and its catalog.
 //!
 //! The objects `generations/0`, `generations/1` and so on describe one generation each. Any of them
-//! may be absent, and a generation has one for each version of its log's format.
+//! may be absent, and a generation has one for each version of its log's format. Without one, an import
+//! finds the generation by its directory, and verifies each chunk against its root instead of the log's checksums.
 
 use std::collections::BTreeSet;
 
@@ -24,7 +25,7 @@ pub struct LogGeneration {
     pub log_name: String,
     pub generation: u64,
     pub first_segment_index: u32,
-    /// The result of [`pelham_storage::Log::export_format`].
+    /// The result of [`pelham_storage::Log::export_format`], or empty if no object has that.
     pub log_format: Vec<u8>,
 }
 
@@ -66,6 +67,24 @@ impl ArchivedFileSystem {
             generations.extend(generation.filter(|generation| !generations.contains(generation)));
         }
         Ok(generations)
+    }
+
+    /// Returns the generations that have a directory, and are not among `described`.
+    pub(crate) fn list_undescribed_generations(
+        &self,
+        described: &[LogGeneration],
+    ) -> ArchiveResult<Vec<LogGeneration>> {
+        let mut generations = BTreeSet::new();
+        for log_name in CHUNK_LOG_NAMES {
+            let names = self.reader.get_backend()?.list_names(&self.owner.get_key(log_name))?;
+            for generation in names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()) {
+                if !described.iter().any(|x| x.log_name == log_name && x.generation == generation) {
+                    let (log_name, log_format) = (log_name.into(), Vec::new());
+                    generations.insert(LogGeneration { log_name, generation, first_segment_index: 0, log_format });
+                }
+            }
+        }
+        Ok(generations.into_iter().collect())
     }
 
     /// Appends each generation of the catalog that no readable object describes with its log's

@@ -150,7 +150,8 @@ impl ArchiveLoop {
         let archiver = config.archive_url.as_ref().map(|url| {
             // A development network keeps all of its files on one machine.
             let mount_check = MountCheck::new(url, &config.data_directory)
-                .filter(|_| !network.genesis.is_development);
+                .map(|check| check.with_local_archive(network.genesis.is_development))
+                .map(|check| check.with_record_beside(&config.key_file));
             Archiver::new(file_system.clone(), max_hot_bytes)
                 .with_concurrent_uploads(MAX_UPLOAD_COUNT)
                 .with_mount_check(mount_check)

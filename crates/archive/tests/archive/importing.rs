@@ -11,7 +11,7 @@ use pelham_execution::{
     testing::{TestValidator, copy_store_by_snapshot},
 };
 use pelham_faultfs::MemoryFileSystem;
-use pelham_storage::{Log, LogPosition, LogReader};
+use pelham_storage::{Log, LogPosition, LogReader, state_file};
 use pelham_types::{
     HashedBatch, Height,
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
@@ -240,11 +240,8 @@ fn partial_copy_that_lists_an_own_generation_is_an_outage_and_no_loss() {
 /// See `journal/first-move-to-empty-mount-point.md`.
 #[test]
 #[should_panic(expected = "segments have moved to the mount point")]
-fn known_issue_first_move_of_a_replaced_disk_accepts_an_empty_mount_point() {
-    let mut process = Process::open(&replace_disk().0, Arc::new(MemoryBackend::default())).unwrap();
-    process.execute_to(LAST_HEIGHT + 200).unwrap();
-    _ = process.move_segments();
-    let archived_bytes = process.file_system.get_archived_bytes();
+fn known_issue_first_move_of_a_new_validator_accepts_an_empty_mount_point() {
+    let archived_bytes = create_archived_ledger(200).2.file_system.get_archived_bytes();
     assert_eq!(archived_bytes, 0, "segments have moved to the mount point");
 }
 
@@ -341,13 +338,33 @@ fn unreadable_segment_blocks_no_other_and_is_retried_with_backoff() {
     assert_eq!(list_chunkless_heights(&process), expected);
 }
 
-/// See `journal/lost-generation-object.md`.
 #[test]
-#[should_panic(expected = "the intact segments are not imported")]
-fn known_issue_generation_object_that_is_lost_with_its_disk_prevents_the_import() {
+fn segments_are_imported_without_their_generation_objects() {
     let (disk, backend) = replace_disk();
+    let expected = import_into_copy(&disk, &backend);
+    assert!(expected[0] > 100);
     backend.objects.lock().retain(|key, _| !key.contains("/generations/"));
-    assert!(import_into_copy(&disk, &backend)[0] > 100, "the intact segments are not imported");
+    assert_eq!(import_into_copy(&disk, &backend), expected);
+}
+
+/// A damaged segment moves as it is, so the checksums of its objects are valid.
+#[test]
+fn import_without_generation_objects_stores_no_damaged_chunk() {
+    let (old_disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+    let mut old = Process::open(&old_disk, backend.clone()).unwrap();
+    old.execute_to(LAST_HEIGHT).unwrap();
+    let height = (20..).find(|height| !CHAIN.get_block(*height).batches.is_empty()).unwrap();
+    let chunk = CHAIN.get_block(height).batches[0].1[1].chunks.get_validator_chunk(OWN_INDEX).data;
+    for name in (0..9).map(|index| format!("log.{index:08}.segment")) {
+        let content = state_file::read_contents(&*old_disk, &name).unwrap().unwrap();
+        for (offset, _) in (0..).zip(content.windows(chunk.len())).filter(|x| x.1 == chunk) {
+            assert!(old_disk.corrupt_byte(&name, offset));
+        }
+    }
+    old.move_segments().unwrap();
+    backend.objects.lock().retain(|key, _| !key.contains("/generations/"));
+    let chunkless = import_into_copy(&replace_disk().0, &backend);
+    assert!(chunkless[0] == height && chunkless[2] > 100, "{chunkless:?}");
 }
 
 #[test]

@@ -52,6 +52,35 @@ fn first_segments_move_only_to_a_mounted_or_confirmed_directory() {
     }
 }
 
+#[test]
+fn replaced_disk_moves_no_segment_to_an_empty_mount_point() {
+    for is_mounted in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, volume, key_file] = ["archive", "volume", "key"].map(|x| directory.path().join(x));
+        fs::create_dir(&path).unwrap();
+        let url = format!("file://{}", path.display());
+        let start_disk = |seed| {
+            let backend = Arc::new(RemoteBackend::open(&url, []).unwrap());
+            let mut process = Process::open(&MemoryFileSystem::new(seed), backend).unwrap();
+            let check = MountCheck::new(&url, directory.path()).unwrap().with_local_archive(true);
+            process.archiver = process.archiver.with_mount_check(Some(check.with_record_beside(&key_file)));
+            process.execute_to(200).unwrap();
+            process
+        };
+        start_disk(1).move_segments().unwrap();
+        fs::rename(&path, &volume).and_then(|()| fs::create_dir(&path)).unwrap();
+        let mut process = start_disk(2);
+        assert_unavailable(process.move_segments());
+        assert!(list_objects(&path).is_empty());
+        match is_mounted {
+            true => fs::rename(&volume, &path).unwrap(),
+            false => fs::write(path.join("local-archive"), "").unwrap(),
+        }
+        process.move_segments().unwrap();
+        assert!(!process.has_local_file("log.00000000.segment"));
+    }
+}
+
 fn check_backend(backend: Arc<RemoteBackend>, directory: &Path) {
     backend.create_object("once", "first".into()).unwrap();
     backend.create_object("once", "second".into()).unwrap();

@@ -123,8 +123,12 @@ impl ChunkRepair<'_> {
                             recorded.remove(0);
                         // After a restored backup, the segment that a record refers to may have other
                         // bundles at the same location.
-                        if HashedBatch::new(&self.store.network.id, content).id == batch.id {
-                            let chunks = chunks.into_iter().map(Some).collect();
+                        let Store { network, own_index, .. } = self.store;
+                        let chunks = Vec::from_iter(chunks.into_iter().map(Some));
+                        if (log.verifies_checksums()
+                            || are_chunks_valid(network, *own_index, &content.bundles, &chunks))
+                            && HashedBatch::new(&network.id, content).id == batch.id
+                        {
                             repaired.push(RepairedBatch { height, sequence, chunks });
                         }
                     }

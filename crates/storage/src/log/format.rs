@@ -99,12 +99,19 @@ pub(super) struct Format {
     pub segment_bytes: u32,
     /// Each value replaces `segment_bytes` for the groups from its position on. Ascending.
     pub resizes: Arc<[(LogPosition, u32)]>,
+    /// Whether `salt` is unknown, so that no checksum can be verified.
+    #[borsh(skip)]
+    pub is_salt_lost: bool,
 }
 
 impl Format {
+    pub fn new(salt: u64, segment_bytes: u32) -> Self {
+        Self { salt, segment_bytes, resizes: Arc::default(), is_salt_lost: false }
+    }
+
     pub fn read_file(file_system: &dyn FileSystem, log_name: &str) -> Result<Self> {
         let name = get_format_name(log_name);
-        let upgrade = |(salt, segment_bytes)| Self { salt, segment_bytes, resizes: Arc::default() };
+        let upgrade = |(salt, segment_bytes)| Self::new(salt, segment_bytes);
         let format = match state_file::read_value(file_system, &name, FORMAT_VERSION) {
             Err(StorageError::UnsupportedVersion { found: 1, .. }) => {
                 state_file::read_value(file_system, &name, 1)?.map(upgrade)
@@ -146,6 +153,9 @@ impl Format {
 
     /// Returns whether `frame` is exactly the frame with `tag` that belongs at `position`.
     pub fn is_valid_frame(&self, position: LogPosition, tag: u32, frame: &[u8]) -> bool {
+        if self.is_salt_lost {
+            return frame.starts_with(&tag.to_le_bytes());
+        }
         frame
             .split_first_chunk()
             .is_some_and(|(header, payload)| *header == self.encode_header(position, tag, payload))

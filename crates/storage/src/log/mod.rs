@@ -87,7 +87,7 @@ impl Log {
     ) -> Result<Self> {
         check_segment_size(name, segment_bytes)?;
         let format =
-            Format { salt: file_system.generate_salt(), segment_bytes, resizes: Arc::default() };
+Format::new(file_system.generate_salt(), segment_bytes);
         state_file::remove_with_copy(&*file_system, &get_format_name(name))?;
         let watermark = Watermark::open(&*file_system, name, format.clone())?;
         let segments = Segments::new(file_system.clone(), name, format.clone());

@@ -97,6 +97,8 @@ impl LogReader {
 
     /// Opens the complete segment `index`, and the one before it, of a log that is not in
     /// `file_system`. `format` is from [`super::Log::export_format`]. Also returns the start of `index`.
+    ///
+    /// If `format` is empty, the reader [verifies no checksum](Self::verifies_checksums).
     pub fn open_foreign_segment(
         file_system: Arc<dyn FileSystem>,
         format: &[u8],
@@ -104,8 +106,15 @@ impl LogReader {
         open_segment: impl Fn(u32) -> Arc<dyn File>,
     ) -> Result<(Self, LogPosition)> {
         const LOG_NAME: &str = "foreign-log";
-        let format = borsh::from_slice(format)
-            .map_err(|error| StorageError::damaged(LOG_NAME, error.to_string()))?;
+        let format = match format {
+            [] => {
+                let length_bytes = open_segment(index).get_length().for_file(LOG_NAME)?;
+                let segment_bytes = length_bytes.try_into().unwrap_or(u32::MAX);
+                Format { is_salt_lost: true, ..Format::new(0, segment_bytes) }
+            }
+            _ => borsh::from_slice(format)
+                .map_err(|error| StorageError::damaged(LOG_NAME, error.to_string()))?,
+        };
         let segments = Segments::new(file_system, LOG_NAME, format);
         segments
             .open_files
@@ -114,6 +123,11 @@ impl LogReader {
         *segments.synced_position.lock() =
             LogPosition { segment: index.saturating_add(1), offset: 0 };
         Ok((Self { segments: Arc::new(segments) }, LogPosition { segment: index, offset: 0 }))
+    }
+
+    /// Returns false if the records may be damaged, so that the caller must verify their content.
+    pub fn verifies_checksums(&self) -> bool {
+        !self.segments.format.is_salt_lost
     }
 
     /// Returns the position after the last synced record.
