@@ -80,7 +80,12 @@ impl ArchivedFileSystem {
             for generation in names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()) {
                 if !described.iter().any(|x| x.log_name == log_name && x.generation == generation) {
                     let (log_name, log_format) = (log_name.into(), Vec::new());
-                    generations.insert(LogGeneration { log_name, generation, first_segment_index: 0, log_format });
+                    generations.insert(LogGeneration {
+                        log_name,
+                        generation,
+                        first_segment_index: 0,
+                        log_format,
+                    });
                 }
             }
         }

@@ -59,11 +59,13 @@ impl MountCheck {
     /// Fails if the archive lacks the objects of an earlier disk of `owner`, or has no file system of its
     /// own, unless the operator has confirmed it.
     pub(crate) fn check_mount(&self, owner: ArchiveOwner) -> Result<(), ArchiveFailure> {
-        let (directory, device) = (self.get_owner_directory(owner), find_device(&self.archive_directory));
+        let (directory, device) =
+            (self.get_owner_directory(owner), find_device(&self.archive_directory));
         let confirmation_path = self.archive_directory.join(CONFIRMATION_NAME);
         let is_local = |path: &PathBuf| [Path::new("/"), path].map(find_device).contains(&device);
         // A mere probe may be from a start before the first move.
-        let has_objects = || fs::read_dir(&directory).into_iter().flatten().flatten().any(|x| x.path().is_dir());
+        let has_objects =
+            || fs::read_dir(&directory).into_iter().flatten().flatten().any(|x| x.path().is_dir());
         let (cause, condition) = if confirmation_path.exists() {
             return Ok(());
         } else if self.data_directory.as_ref().is_some_and(is_local) {

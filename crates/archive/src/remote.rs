@@ -174,9 +174,9 @@ fn is_absent_object(error: &Error) -> bool {
 async fn check_object(store: Arc<dyn ObjectStore>, path: Path) -> Result<(), Error> {
     match store.head(&path).await {
         Err(error) if is_absent_object(&error) => Err(error),
-        Err(Error::PermissionDenied { .. } | Error::Unauthenticated { .. } | Error::NotFound { .. }) => {
-            store.get(&path).await.map(drop)
-        }
+        Err(
+            Error::PermissionDenied { .. } | Error::Unauthenticated { .. } | Error::NotFound { .. },
+        ) => store.get(&path).await.map(drop),
         result => result.map(drop),
     }
 }

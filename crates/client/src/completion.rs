@@ -6,7 +6,7 @@
 //! older than those asks for its completion by id.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
@@ -19,8 +19,8 @@ use tokio::{
 };
 
 use crate::{
-    CertifiedEntry, Client, Cursor, Lookup, ReadError, ReadOptions, RecentMap, StreamOptions,
-    TransferStream, read::Reader,
+    CertifiedEntry, Client, Cursor, Lookup, PayloadResult, PaymentStream, ReadError, ReadOptions,
+    RecentMap, StreamOptions, TransferContent, TransferStream, read::Reader,
 };
 
 /// The least number of completions that are kept.
@@ -32,6 +32,8 @@ const START_MARGIN_HEIGHTS: Height = 16;
 /// The time without a waiting caller after which the stream ends.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// A read of contents asks for lost heights after this time, or after a quarter of its timeout.
+const MAX_LOSS_CHECK_DELAY: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A payment's debtor and id.
@@ -186,6 +188,56 @@ impl Client {
         Ok(())
     }
 
+    /// Calls [`Self::attach_first_entries`], and returns the contents of the leading `entries` whose payloads
+    /// fit in `max_bytes`, or of the first. A completion whose first entry's height is lost gets
+    /// [`PayloadResult::Lost`] and no first entry, so that the entries after it stay readable.
+    pub async fn join_contents(
+        &self,
+        entries: &mut [&mut CertifiedEntry],
+        max_bytes: usize,
+        options: ReadOptions,
+    ) -> Result<Vec<TransferContent>, ReadError> {
+        let heights = BTreeSet::from_iter(entries.iter().filter_map(|x| get_first_height(x)));
+        let find_loss = async {
+            sleep(MAX_LOSS_CHECK_DELAY.min((self.reader.get_deadline() - Instant::now()) / 4))
+                .await;
+            Some(Box::pin(self.reader.find_lost_heights(&heights)).await).filter(|x| !x.is_empty())
+        };
+        let no_heights = BTreeSet::new();
+        let lost_heights = tokio::select! {
+            biased;
+            result = self.read_leading_contents(entries, &no_heights, max_bytes, options) => return result,
+            Some(lost_heights) = find_loss => lost_heights,
+        };
+        tracing::warn!(?lost_heights, "completions lack their references, whose heights are lost");
+        Box::pin(self.read_leading_contents(entries, &lost_heights, max_bytes, options)).await
+    }
+
+    async fn read_leading_contents(
+        &self,
+        entries: &mut [&mut CertifiedEntry],
+        lost_heights: &BTreeSet<Height>,
+        max_bytes: usize,
+        options: ReadOptions,
+    ) -> Result<Vec<TransferContent>, ReadError> {
+        let is_held =
+            |x: &CertifiedEntry| get_first_height(x).is_none_or(|x| !lost_heights.contains(&x));
+        let held = Vec::from_iter(entries.iter_mut().map(|x| &mut **x).filter(|x| is_held(x)));
+        self.attach_first_entries(held, options).await?;
+        let mut size_bytes = 0;
+        let fitting = entries.iter().take_while(|entry| {
+            size_bytes += PaymentStream::estimate_bytes(entry.get_first_entry());
+            size_bytes <= max_bytes
+        });
+        let leading = &entries[..fitting.count().max(1).min(entries.len())];
+        let held = Vec::from_iter(leading.iter().filter(|x| is_held(x)).map(|x| (**x).clone()));
+        let mut contents = self.get_contents(&held, options).await?.into_iter();
+        let lost = TransferContent { payload: PayloadResult::Lost, reference: None };
+        let select_content =
+            |x: &&mut _| if is_held(x) { contents.next() } else { Some(lost.clone()) };
+        Ok(leading.iter().filter_map(select_content).collect())
+    }
+
     /// Calls [`Coverage::add_waiter`], after starting or extending the stream if `may_start`.
     fn add_completion_waiter(
         &self,
@@ -203,6 +255,14 @@ impl Client {
             coverage.get_or_insert_with(start_stream).add_bucket(key.1, min_height);
         }
         coverage.as_mut()?.add_waiter(key, min_height)
+    }
+}
+
+/// Returns the height of the first entry of `entry`, if that is a completion.
+fn get_first_height(entry: &CertifiedEntry) -> Option<Height> {
+    match entry.get_entry().instruction.kind {
+        Kind::Completion { first_entry, .. } => Some(first_entry.height),
+        _ => None,
     }
 }
 

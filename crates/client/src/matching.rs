@@ -96,7 +96,7 @@ impl Transfer {
         let is_matching = match payload {
             PayloadResult::Available(bytes) => Some(*bytes == self.payload),
             PayloadResult::BadEncoding => Some(false),
-            PayloadResult::MissingKey => None,
+            PayloadResult::MissingKey | PayloadResult::Lost => None,
         };
         build_result(entry, is_matching)
     }

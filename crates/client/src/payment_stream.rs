@@ -91,17 +91,11 @@ impl PaymentStream {
 
     /// Reads the contents at the first `missing_indexes`, and removes those.
     async fn read_missing_contents(&mut self, read: ReadOptions) -> Result<(), ReadError> {
-        let entries = Vec::from_iter(self.page.iter_mut().map(|transfer| &mut transfer.entry));
-        self.client.attach_first_entries(entries, read).await?;
-        let (mut entries, mut size_bytes) = (Vec::new(), 0);
-        for entry in self.missing_indexes.iter().map(|&index| &self.page[index].entry) {
-            size_bytes += Self::estimate_bytes(entry.get_first_entry());
-            if size_bytes > MAX_READ_BYTES {
-                break;
-            }
-            entries.push(entry.clone());
-        }
-        let contents = self.client.get_contents(&entries, read).await?;
+        let transfers = self.page.iter_mut().enumerate();
+        let missing =
+            transfers.filter(|(index, _)| self.missing_indexes.binary_search(index).is_ok());
+        let mut entries = Vec::from_iter(missing.map(|(_, transfer)| &mut transfer.entry));
+        let contents = self.client.join_contents(&mut entries, MAX_READ_BYTES, read).await?;
         for (index, content) in self.missing_indexes.drain(..contents.len()).zip(contents) {
             let transfer = &mut self.page[index];
             (transfer.payload, transfer.reference) = (Some(content.payload), content.reference);

@@ -1,9 +1,11 @@
-//! The heights that a store cannot serve, as a network restart reports them.
+//! The heights that a store cannot serve, as a network restart and clients learn them.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_types::Height;
+
+use crate::Store;
 
 /// The heights up to a checkpoint that known losses affect, apart from an unfinished backfill.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,6 +16,18 @@ pub struct LostHeights {
     pub unchecked_heights: Range<Height>,
     /// Whether an outage or the timeout ended the probing of the archive, so that more may be lost.
     pub is_archive_unconfirmed: bool,
+}
+
+impl Store {
+    /// Returns the heights whose blocks or chunks were lost with a disk or a file, and are not yet restored.
+    /// The ranges ascend, and include `other_heights`.
+    pub fn list_unrestored_heights(&self, other_heights: &BTreeSet<Height>) -> Vec<Range<Height>> {
+        let mut heights = self.repair.list_queued_heights(self.get_snapshot_height());
+        heights.insert_range(self.get_missing_heights());
+        heights.extend(self.damage.report.lock().missing.iter().cloned());
+        heights.extend(other_heights.iter().map(|height| *height..height + 1));
+        heights.iter().cloned().collect()
+    }
 }
 
 impl LostHeights {

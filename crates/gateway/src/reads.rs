@@ -13,9 +13,9 @@ use pelham_sync::{PayloadLocation, Permit};
 use pelham_types::{
     AccountId, EntrySelection, Height,
     client_protocol::{
-        BlockEntries, ClientRequest, Cursor, HEIGHT_WAIT, MAX_PADDING_BYTES, MAX_PAGE_BLOCKS,
-        MAX_PAGE_ENTRIES, MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS, MAX_PRESENCE_IDS,
-        MAX_PRESENCE_PAIRS, MAX_SELECTED_HEIGHTS, Refusal, ServerMessage,
+        BlockEntries, ClientRequest, Cursor, HEIGHT_WAIT, MAX_LOST_RANGES, MAX_PADDING_BYTES,
+        MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS,
+        MAX_PRESENCE_IDS, MAX_PRESENCE_PAIRS, MAX_SELECTED_HEIGHTS, Refusal, ServerMessage,
     },
     peer_protocol::PeerRequest,
 };
@@ -196,6 +196,14 @@ impl Gateway {
             }
             ClientRequest::EntriesAt { cursors } => {
                 ServerMessage::EntriesAt(self.read_entries_at(&cursors)?)
+            }
+            ClientRequest::LostHeights => {
+                let unrecoverable = self.sync.as_ref().map(|sync| sync.get_unrecoverable_heights());
+                let mut ranges =
+                    self.store.list_unrestored_heights(&unrecoverable.unwrap_or_default());
+                ServerMessage::LostHeights(
+                    ranges.split_off(ranges.len().saturating_sub(MAX_LOST_RANGES)),
+                )
             }
             ClientRequest::SignedHeader => {
                 // Other validators may have certified the handover, which an older header would hide.

@@ -190,10 +190,13 @@ async fn read_bookings(
 ) -> Result<BookingBatch, StatementError> {
     let mut contents = Vec::new();
     if let Some(read) = read {
-        client.attach_first_entries(&mut entries, read).await?;
-        contents = client.get_contents(&entries, read).await.map_err(StatementError::References)?;
+        let result =
+            client.join_contents(&mut Vec::from_iter(&mut entries), usize::MAX, read).await;
+        contents = result.map_err(StatementError::References)?;
     }
-    let unreadable = contents.iter().filter(|x| x.payload == PayloadResult::MissingKey);
+    let unreadable = contents
+        .iter()
+        .filter(|x| matches!(x.payload, PayloadResult::MissingKey | PayloadResult::Lost));
     let configuration = client.get_configuration();
     let build = |(index, entry)| {
         let content = contents.get(index).map(|x| CheckedContent::new(&configuration, entry, x));

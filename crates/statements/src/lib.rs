@@ -266,7 +266,7 @@ impl Statement {
         self.totals.iter().map(|totals| totals.credit_count + totals.debit_count).sum()
     }
 
-    /// Returns the number of entries that lack their references, because their key is lost.
+    /// Returns the number of entries that lack their references, because their key or their payload is lost.
     pub fn get_unreadable_count(&self) -> u64 {
         self.unreadable_count
     }

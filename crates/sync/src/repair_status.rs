@@ -78,6 +78,11 @@ impl SyncService {
         }
     }
 
+    /// Returns the heights with a payload that too few validators can provide.
+    pub fn get_unrecoverable_heights(&self) -> BTreeSet<Height> {
+        self.repair_reports.lock().unrecoverable_heights.clone()
+    }
+
     /// Returns the highest height of a lost disk whose chunks the peers have failed to provide, or 0.
     pub fn get_last_failed_height(&self) -> Height {
         self.repair_reports.lock().last_failed_height

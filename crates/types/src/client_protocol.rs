@@ -41,6 +41,8 @@ pub const MAX_PRESENCE_IDS: usize = 1024;
 pub const MAX_SELECTED_ENTRIES: usize = 512;
 /// The most heights among them. Each can have a chain of headers to its certificate.
 pub const MAX_SELECTED_HEIGHTS: usize = 16;
+/// The most ranges in `LostHeights`.
+pub const MAX_LOST_RANGES: usize = 1024;
 /// The most pairs of an id and a member in one [`ClientRequest::MemberPresence`].
 pub const MAX_PRESENCE_PAIRS: usize = 32 * 1024;
 /// Bounds the memory of a read that waits. Its own, lower limit is checked when it runs.
@@ -195,6 +197,8 @@ pub enum ClientRequest {
         member_count: u16,
         min_height: Height,
     },
+    /// Asks for the heights whose payloads the validator cannot help to provide after a loss of data.
+    LostHeights,
 }
 
 fn read_ledger_request(reader: &mut impl io::Read) -> io::Result<Box<PeerRequest>> {
@@ -367,6 +371,11 @@ pub enum ServerMessage {
     ),
     /// Answers `EntriesAt`, with one item for each height.
     EntriesAt(Vec<BlockEntries>),
+    /// Answers `LostHeights`. It may omit heights, and has none because of an archive's outage.
+    LostHeights(
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_LOST_RANGES, _>")]
+        Vec<std::ops::Range<Height>>,
+    ),
 }
 
 impl ServerMessage {
@@ -420,6 +429,9 @@ pub enum PayloadResult {
     BadEncoding,
     /// The payload is not encrypted to any key that the client holds. No validator sends this.
     MissingKey,
+    /// Too few validators hold the payload of a completion, after more than f + k have lost their data. No
+    /// validator sends this.
+    Lost,
 }
 
 /// Why a payload cannot be read, however often that is tried.
@@ -442,6 +454,10 @@ impl PayloadResult {
             Self::MissingKey => (
                 "missing_key",
                 "no key in the key file decrypts the payload; ask the other party for a copy",
+            ),
+            Self::Lost => (
+                "lost",
+                "too few validators hold the payload after a loss of their data; ask the debtor for a copy",
             ),
         };
         Err(UnreadablePayload { code, message })

@@ -253,9 +253,15 @@ fn validator_that_has_loaded_a_snapshot_retains_backfilled_payments_and_repaired
     let mut fixture = Fixture { disk, backend, process };
     fixture.execute_to(1600, true);
     fixture.process.move_segments().unwrap();
+    let store = fixture.process.validator.store.clone();
+    let list_lost_heights =
+        || store.list_unrestored_heights(&Default::default()).into_iter().flatten();
+    assert!(list_lost_heights().eq(1..=1500));
     fixture.process.validator.restore_history(&CHAIN).unwrap();
     fixture.process.move_segments().unwrap();
+    assert!(list_lost_heights().eq(1..=1500), "the chunks are still missing");
     fixture.process.validator.repair_chunks(&CHAIN).unwrap();
+    assert!(list_lost_heights().all(|height| CHAIN.get_block(height).batches.is_empty()));
     fixture.execute_to(LAST_OPENING_HEIGHT, true);
     fixture.process.move_segments().unwrap();
     assert_eq!(fixture.list_dependent_heights(LAST_OPENING_HEIGHT), NO_HEIGHTS);

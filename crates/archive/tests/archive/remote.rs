@@ -56,14 +56,16 @@ fn first_segments_move_only_to_a_mounted_or_confirmed_directory() {
 fn replaced_disk_moves_no_segment_to_an_empty_mount_point() {
     for is_mounted in [true, false] {
         let directory = tempfile::tempdir().unwrap();
-        let [path, volume, key_file] = ["archive", "volume", "key"].map(|x| directory.path().join(x));
+        let [path, volume, key_file] =
+            ["archive", "volume", "key"].map(|x| directory.path().join(x));
         fs::create_dir(&path).unwrap();
         let url = format!("file://{}", path.display());
         let start_disk = |seed| {
             let backend = Arc::new(RemoteBackend::open(&url, []).unwrap());
             let mut process = Process::open(&MemoryFileSystem::new(seed), backend).unwrap();
             let check = MountCheck::new(&url, directory.path()).unwrap().with_local_archive(true);
-            process.archiver = process.archiver.with_mount_check(Some(check.with_record_beside(&key_file)));
+            process.archiver =
+                process.archiver.with_mount_check(Some(check.with_record_beside(&key_file)));
             process.execute_to(200).unwrap();
             process
         };
@@ -363,7 +365,11 @@ fn only_the_buckets_own_404_shows_that_an_object_is_absent() {
     };
     read_object("absent").into_iter().for_each(assert_damaged);
     assert_eq!(backend.has_object("absent"), Ok(false));
-    for fault in [ServerFault::UnroutedObject("intact"), ServerFault::UnroutedObject(""), ServerFault::AbsentBucket] {
+    for fault in [
+        ServerFault::UnroutedObject("intact"),
+        ServerFault::UnroutedObject(""),
+        ServerFault::AbsentBucket,
+    ] {
         *server.fault.lock() = Some(fault);
         read_object("intact").into_iter().for_each(assert_unavailable);
         assert!(backend.has_object("intact").is_err(), "{fault:?}");

@@ -88,7 +88,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     progress.finish_and_clear();
     if let count @ 1.. = statement.get_unreadable_count() {
         print_note(format_args!(
-            "warning: {count} entries have no references, because the key file lacks their key"
+            "warning: {count} entries have no references, because the key file lacks their key, \
+             or the validators have lost their payloads"
         ));
     }
 

@@ -1,8 +1,13 @@
 //! Reads entries whose cursors a certified entry has shown, many with one request.
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+};
+
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pelham_types::{
-    ValidatorIndex,
+    Height, ValidatorIndex,
     client_protocol::{
         ClientRequest, Cursor, MAX_SELECTED_ENTRIES, MAX_SELECTED_HEIGHTS, ServerMessage,
     },
@@ -28,6 +33,37 @@ impl Reader {
         };
         let reads = Vec::from_iter(split_requests(cursors).map(read_entries));
         stream::iter(reads).buffered(MAX_CONCURRENT_REQUESTS).try_concat().await
+    }
+
+    /// Returns those of `heights` that so many validators report as lost that the others cannot reconstruct
+    /// a payload. That takes more than f + k reports, and a silent validator may have its chunk.
+    pub async fn find_lost_heights(&self, heights: &BTreeSet<Height>) -> BTreeSet<Height> {
+        let bounds = self.endpoint.network.genesis_bounds;
+        let (validator_count, data_count) = (bounds.validator_count, bounds.get_data_chunk_count());
+        let required_count = validator_count - data_count + 1;
+        let mut report_counts = BTreeMap::from_iter(heights.iter().map(|height| (*height, 0)));
+        let mut fetch = self.start_fetch(ClientRequest::LostHeights, None).without_proofs();
+        let verify = |response| match response {
+            ServerMessage::LostHeights(ranges) => ready(Ok(ranges)),
+            _ => ready(Err(InvalidResponse::Mismatch)),
+        };
+        loop {
+            // A height is decided by `required_count` reports, or by `data_count` answers without one.
+            let answer_count = fetch.answered.len();
+            let count_missing = |&count: &usize| {
+                (required_count.saturating_sub(count))
+                    .min(data_count.saturating_sub(answer_count - count))
+            };
+            let missing_count = report_counts.values().map(count_missing).filter(|x| *x > 0).max();
+            let Some(missing_count) = missing_count else { break };
+            let Ok(ranges) = fetch.next_answer(answer_count + missing_count, verify).await else {
+                break;
+            };
+            for (height, count) in &mut report_counts {
+                *count += usize::from(ranges.iter().any(|range| range.contains(height)));
+            }
+        }
+        report_counts.into_iter().filter(|x| x.1 >= required_count).map(|x| x.0).collect()
     }
 
     async fn verify_entries_at(

@@ -288,7 +288,9 @@ fn verify_payloads(
         match payload {
             PayloadResult::Available(x) => pairs.push((&entry.get_entry().instruction, &x[..])),
             PayloadResult::BadEncoding => {}
-            PayloadResult::MissingKey => return Err(InvalidResponse::Mismatch),
+            PayloadResult::MissingKey | PayloadResult::Lost => {
+                return Err(InvalidResponse::Mismatch);
+            }
         }
     }
     let is_valid =

@@ -130,7 +130,7 @@ struct StreamItem {
     #[schema(value_type = Option<String>)]
     payload_base64: Option<Bytes>,
     /// `bad_encoding` if the debtor encoded the payload wrongly, `missing_key` if no key in the key file
-    /// decrypts it, or `contradicts_entry` if it is withheld because it describes another payment.
+    /// decrypts it, `lost` if too few validators hold a completion's payload, or `contradicts_entry` if it is withheld because it describes another payment.
     #[serde(skip_serializing_if = "Option::is_none")]
     payload_error: Option<&'static str>,
     #[serde(flatten)]

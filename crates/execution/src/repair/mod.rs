@@ -250,6 +250,11 @@ impl Repair {
         }
     }
 
+    /// Returns the heights up to `last_height` that may lack chunks.
+    pub fn list_queued_heights(&self, last_height: Height) -> HeightSet {
+        self.queue.lock().list_heights(last_height).iter_within(1..last_height + 1).collect()
+    }
+
     pub fn requeue_heights(&self, heights: Range<Height>) {
         self.queue.lock().requeue_heights(heights);
     }

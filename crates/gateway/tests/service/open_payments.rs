@@ -10,8 +10,8 @@ use std::{
 };
 
 use pelham_client::{
-    CertifiedEntry, Client, Cursor, Mode, PayloadResult, PaymentStream, ReadError, ReadOptions,
-    StreamOptions, StreamedTransfer, Transfer, TransferResult,
+    CertifiedEntry, Client, ClientOptions, Cursor, Mode, PayloadResult, PaymentStream, ReadError,
+    ReadOptions, StreamOptions, StreamedTransfer, Transfer, TransferResult,
 };
 use pelham_execution::testing::EUR;
 use pelham_types::{
@@ -153,5 +153,47 @@ async fn cursors_that_descend_repeat_or_name_no_entry_are_refused() {
         let cursors = pairs.iter().map(|&(height, position)| Cursor { height, position }).collect();
         let response = client.exchange_request(ClientRequest::EntriesAt { cursors }).await;
         assert!(matches!(response, ServerMessage::Refused(Refusal::Invalid(_))), "{pairs:?}");
+    }
+}
+
+/// No validator provides the first two payments' entries, and one or all but one report those as lost.
+#[tokio::test]
+async fn completion_is_delivered_without_its_payload_only_if_too_few_validators_hold_that() {
+    let (fixture, creditor, completions) = start_with_completions().await;
+    let mut joined = completions.clone();
+    creditor.attach_first_entries(&mut joined, ReadOptions::default()).await.unwrap();
+    let heights = [0, 2].map(|index| joined[index].get_first_entry().get_header().height);
+    let store = fixture.validator.lock().store.clone();
+    assert!(store.list_unrestored_heights(&Default::default()).is_empty());
+    // Only new connections are filtered.
+    fixture.gateway.set_message_filter(Arc::new(move |message| match message {
+        ServerMessage::EntriesAt(blocks) if blocks[0].proof.header.height < heights[1] => None,
+        _ => Some(Duration::ZERO),
+    }));
+    for is_majority in [false, true] {
+        *fixture.mutates_majority.lock() = is_majority;
+        fixture.set_mutation(move |message| {
+            if let ServerMessage::LostHeights(ranges) = message {
+                ranges.push(heights[0]..heights[1]);
+            }
+        });
+        let read_timeout = if is_majority { TIMEOUT } else { Duration::from_secs(1) };
+        let options = ClientOptions { read_timeout, ..ClientOptions::default() };
+        let client = fixture.create_client_with(creditor.get_member(), options);
+        let mut stream = client.stream_transfers(StreamOptions::default());
+        stream.set_filter(|entry| entry.outcome == Outcome::Settled);
+        let mut stream = PaymentStream::new(client, stream, Some(ReadOptions::default()));
+        if !is_majority {
+            assert!(matches!(stream.next_page().await, Err(ReadError::Timeout { .. })));
+            continue;
+        }
+        for (index, transfer) in read_transfers(&mut stream).await.into_iter().enumerate() {
+            let expected = match index {
+                0 | 1 => PayloadResult::Lost,
+                _ => PayloadResult::Available(format!("invoice {index}").into()),
+            };
+            assert_eq!(transfer.entry.get_cursor(), completions[index].get_cursor());
+            assert_eq!(transfer.payload, Some(expected));
+        }
     }
 }

@@ -106,6 +106,7 @@ pub(crate) async fn fetch_content(
         PayloadResult::Available(payload) => payload,
         PayloadResult::BadEncoding => return Ok(Content::Other),
         PayloadResult::MissingKey => return Ok(Content::KeyLost),
+        PayloadResult::Lost => return Err(Unavailable),
     };
     let transactions = Message::parse(&payload).map_or(Vec::new(), |message| message.transactions);
     // Release 0.1.0 sent the whole message with each of its transactions.

@@ -86,8 +86,7 @@ impl Log {
         segment_bytes: u32,
     ) -> Result<Self> {
         check_segment_size(name, segment_bytes)?;
-        let format =
-Format::new(file_system.generate_salt(), segment_bytes);
+        let format = Format::new(file_system.generate_salt(), segment_bytes);
         state_file::remove_with_copy(&*file_system, &get_format_name(name))?;
         let watermark = Watermark::open(&*file_system, name, format.clone())?;
         let segments = Segments::new(file_system.clone(), name, format.clone());
