@@ -135,6 +135,11 @@ impl RemoteBackend {
         self.prefix.parts().chain(key.split('/').map(Into::into)).collect()
     }
 
+    /// Returns a path beside `key` that no object has.
+    fn build_control_path(&self, key: &str) -> Path {
+        self.build_path(&format!("{key}.{PROBE_NAME}"))
+    }
+
     fn run_request<T: Send + 'static, Request>(
         &self,
         key: &str,
@@ -171,8 +176,18 @@ fn is_absent_object(error: &Error) -> bool {
 }
 
 /// The answer to a HEAD request has no body, so a GET request fetches the reason for a refusal or a 404.
-async fn check_object(store: Arc<dyn ObjectStore>, path: Path) -> Result<(), Error> {
-    match store.head(&path).await {
+/// A success counts only if `control_path`, which no object has, gets none.
+async fn check_object(
+    store: Arc<dyn ObjectStore>,
+    path: Path,
+    control_path: Path,
+) -> Result<(), Error> {
+    let (result, control) = tokio::join!(store.head(&path), store.head(&control_path));
+    if control.is_ok() {
+        let source = "it confirms an object that does not exist, like a proxy's error page".into();
+        return Err(Error::Generic { store: "S3", source });
+    }
+    match result {
         Err(error) if is_absent_object(&error) => Err(error),
         Err(
             Error::PermissionDenied { .. } | Error::Unauthenticated { .. } | Error::NotFound { .. },
@@ -190,9 +205,11 @@ async fn read_range(
         Ok(bytes) => return Ok(bytes),
         Err(error) => error,
     };
+    let is_range_refused = matches!(error, Error::Generic { store: "LocalFileSystem", .. })
+        || error.to_string().contains("416 Range Not Satisfiable");
     match store.head(&path).await {
-        // A truncated object is damage, not an outage.
-        Ok(metadata) if metadata.size <= range.start => Ok(Bytes::new()),
+        // A truncated object is damage, not an outage. A proxy's error page is short too.
+        Ok(metadata) if is_range_refused && metadata.size <= range.start => Ok(Bytes::new()),
         Err(absence) if is_absent_object(&absence) => Err(absence),
         _ => Err(error),
     }
@@ -224,7 +241,10 @@ impl ArchiveBackend for RemoteBackend {
     }
 
     fn has_object(&self, key: &str) -> ArchiveResult<bool> {
-        match self.run_request(key, BASE_TIMEOUT, check_object) {
+        let control_path = self.build_control_path(key);
+        match self
+            .run_request(key, BASE_TIMEOUT, |store, path| check_object(store, path, control_path))
+        {
             Err(ArchiveFailure::Damaged { .. }) => Ok(false),
             result => result.map(|()| true),
         }
@@ -270,8 +290,8 @@ impl ArchiveBackend for RemoteBackend {
             }
         };
         let (optional, range) = (join_all(optional.iter().map(read_optional)), needed.1.clone());
-        // No object has this path, so its absence shows that the archive answers reads.
-        let control_path = self.build_path(&format!("{}.{PROBE_NAME}", needed.0));
+        // Its absence shows that the archive answers reads.
+        let control_path = self.build_control_path(&needed.0);
         // The inner error is specific to the object, so it must not make the limiter refuse others.
         let read_ranges = |store: Arc<dyn ObjectStore>, path| async move {
             let read_needed = read_range(store.clone(), path, range);

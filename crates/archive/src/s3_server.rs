@@ -38,6 +38,8 @@ pub enum ServerFault {
     AbsentBucket,
     /// Answers each request for a key with this suffix with a plain-text 404, like a proxy without a route.
     UnroutedObject(&'static str),
+    /// Answers each request with status 200 and a short page, like a proxy in maintenance.
+    MaintenancePage,
     /// Refuses every write.
     FullBucket,
     /// Delays every write by this time.
@@ -160,6 +162,10 @@ impl Handler {
             Some(ServerFault::UnroutedObject(suffix)) if request.uri().path().ends_with(suffix) => {
                 let body = String::from("404 page not found");
                 return Ok(Response::builder().status(404).body(body.into()).unwrap());
+            }
+            Some(ServerFault::MaintenancePage) => {
+                let response = Response::builder().header("content-length", "11");
+                return Ok(response.body(String::from("maintenance").into()).unwrap());
             }
             Some(ServerFault::Hang) => std::future::pending().await,
             Some(ServerFault::StalledDownload)

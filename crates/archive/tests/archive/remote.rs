@@ -375,3 +375,21 @@ fn only_the_buckets_own_404_shows_that_an_object_is_absent() {
         assert!(backend.has_object("intact").is_err(), "{fault:?}");
     }
 }
+
+#[test]
+fn proxys_maintenance_page_is_an_outage() {
+    let (server, disk) = (S3Server::start(), MemoryFileSystem::new(1));
+    let mut process = Process::open(&disk, server.connect_client(SECRET_KEY)).unwrap();
+    process.execute_to(100).unwrap();
+    process.move_segments().unwrap();
+    *server.fault.lock() = Some(ServerFault::MaintenancePage);
+    let backend = server.connect_client(SECRET_KEY);
+    assert!(backend.has_object("absent").is_err());
+    let result = backend.probe_range(&("absent".into(), 512..513));
+    assert_unavailable(result.map_err(|failure| StorageError::from(failure).into()));
+    let mut process = Process::open(&disk, backend).unwrap();
+    assert_unavailable(process.check_heights(1..=100));
+    process.execute_to(200).unwrap();
+    assert_unavailable(process.move_segments());
+    assert!(!process.validator.store.has_unrestored_data());
+}
