@@ -4,9 +4,12 @@
 //! advances with the monotonic clock, and a large step of the wall clock is held back.
 //!
 //! A start has no earlier monotonic time, so ledger time takes its place. It replaces a clock that is far
-//! behind it, and one that is far ahead of it if the ledger was running at the start.
+//! behind it, and one that is far ahead of it if the ledger was running at the start. Slow rounds make
+//! ledger time trail by any amount, so the readings that peers are sending can confirm that clock too.
 
-use pelham_types::{ClockReading, Height, LedgerTime};
+use std::collections::BTreeMap;
+
+use pelham_types::{ClockReading, Height, LedgerTime, MAX_STEP_US, ValidatorIndex};
 
 use crate::Now;
 
@@ -14,6 +17,8 @@ use crate::Now;
 const MAX_IMMEDIATE_STEP_MS: u64 = 2000;
 /// The most by which a correct wall clock is ahead of the time of an idle ledger.
 const MAX_LEDGER_LAG_MS: u64 = 5000;
+/// The longest time between two readings of a running peer: a round of two steps.
+const MAX_READING_INTERVAL_US: u64 = 2 * MAX_STEP_US;
 /// A larger step is followed once it has lasted this long, because the earlier time may be the wrong one.
 pub const STEP_HOLD_TIMEOUT_US: u64 = 15 * 60 * 1_000_000;
 
@@ -28,8 +33,12 @@ pub(crate) struct GuardedClock {
     reset_height: Option<Height>,
     /// The ledger time from which the reading advances while the clock is not trusted, and when it was seen.
     ledger_anchor: Option<Now>,
-    /// The monotonic time since which the clock awaits its confirmation by ledger time.
+    /// The monotonic time since which the clock awaits its confirmation by ledger time or by peers.
     unconfirmed_since_us: Option<u64>,
+    /// The number of peers whose readings confirm it.
+    confirming_peer_count: usize,
+    /// For each peer, the highest correct time at the arrival of its latest reading.
+    peer_limits: BTreeMap<ValidatorIndex, Now>,
     /// The wall clock's lead over the reading, while that follows `ledger_anchor`.
     anchor_offset_ms: Option<i64>,
     offset_ms: i64,
@@ -44,9 +53,30 @@ impl GuardedClock {
     }
 
     /// States that the network has completed rounds since the start without this validator. Its time
-    /// is then current, so a clock that is far ahead of it is held back like a step.
-    pub fn require_confirmation(&mut self, now_us: u64) {
-        self.unconfirmed_since_us = Some(now_us);
+    /// is then current, so a clock that is far ahead of it is held back like a step, unless the readings
+    /// of `peer_count` peers confirm that clock.
+    pub fn require_confirmation(&mut self, now_us: u64, peer_count: usize) {
+        (self.unconfirmed_since_us, self.confirming_peer_count) = (Some(now_us), peer_count);
+    }
+
+    /// Records the reading of a batch that has arrived from its author `peer`. It has travelled for
+    /// less than a round, which is about the time since the previous one.
+    pub fn record_peer_reading(&mut self, now_us: u64, peer: ValidatorIndex, unix_ms: u64) {
+        let previous_us = self.peer_limits.get(&peer).map_or(now_us, |limit| limit.monotonic_us);
+        let interval_ms = now_us.saturating_sub(previous_us).min(MAX_READING_INTERVAL_US) / 1000;
+        let unix_ms = unix_ms.saturating_add(interval_ms.max(MAX_LEDGER_LAG_MS));
+        self.peer_limits.insert(peer, Now { monotonic_us: now_us, unix_ms });
+    }
+
+    /// Returns the highest time that `ledger_ms` or the recent readings of enough peers confirm.
+    fn compute_max_confirmed_ms(&self, now: Now, ledger_ms: u64) -> u64 {
+        let is_recent =
+            |limit: &&Now| now.monotonic_us <= limit.monotonic_us + MAX_READING_INTERVAL_US;
+        let limits = self.peer_limits.values().filter(is_recent);
+        let mut limits_ms = Vec::from_iter(limits.map(|limit| extrapolate_time_ms(*limit, now)));
+        limits_ms.sort_unstable();
+        let peer_limit_ms = limits_ms.into_iter().nth_back(self.confirming_peer_count - 1);
+        ledger_ms.saturating_add(MAX_LEDGER_LAG_MS).max(peer_limit_ms.unwrap_or(0))
     }
 
     /// Returns the time from which a later process may continue.
@@ -120,8 +150,8 @@ impl GuardedClock {
     /// Returns ledger time plus the monotonic time since, if `guarded_ms` is far behind that, or far
     /// ahead and unconfirmed.
     fn find_anchored_time_ms(&mut self, now: Now, guarded_ms: u64, ledger_ms: u64) -> Option<u64> {
-        let max_confirmed_ms = ledger_ms.saturating_add(MAX_LEDGER_LAG_MS);
         if let Some(since_us) = self.unconfirmed_since_us {
+            let max_confirmed_ms = self.compute_max_confirmed_ms(now, ledger_ms);
             if guarded_ms > max_confirmed_ms && now.unix_ms <= max_confirmed_ms {
                 (self.accepted, self.held_step, self.unconfirmed_since_us) =
                     (Some(now), None, None);
@@ -316,7 +346,7 @@ mod tests {
     fn start_ahead_of_a_running_ledger_is_held_back_until_a_correction_or_the_timeout() {
         for (elapsed_ms, offset_ms) in [(2000, 0), (TIMEOUT_MS, YEAR_MS)] {
             let mut clock = start_clock(YEAR_MS);
-            clock.require_confirmation(0);
+            clock.require_confirmation(0, 3);
             assert_eq!(read_error_ms(&mut clock, 1000, YEAR_MS, build_running_ledger(1000)), -2000);
             assert_eq!(clock.get_accepted_time().unwrap().unix_ms, START_MS - 1000);
             let ledger = build_running_ledger(elapsed_ms);
@@ -325,9 +355,33 @@ mod tests {
     }
 
     #[test]
+    fn enough_recent_readings_confirm_a_correct_clock_while_ledger_time_is_old() {
+        for (peer_count, delay_ms, age_ms, offset_ms, is_confirmed) in [
+            (3, 0, 0, 0, true),
+            (3, 9000, 0, 0, true),
+            (2, 0, 0, 0, false),
+            (3, 0, 21_000, 0, false),
+            (3, 0, 0, 5001, false),
+            (3, 9000, 0, 10_000, false),
+        ] {
+            let mut clock = start_clock(offset_ms);
+            clock.require_confirmation(0, 3);
+            for peer in ValidatorIndex::iter_first(peer_count) {
+                for sealed_ms in [0, 2 * delay_ms] {
+                    let arrival_us = 1000 * (sealed_ms + delay_ms);
+                    clock.record_peer_reading(arrival_us, peer, START_MS + sealed_ms);
+                }
+            }
+            let old = LedgerTime { time_ms: START_MS - 60_000, ..LEDGER };
+            let error_ms = read_error_ms(&mut clock, 3 * delay_ms + age_ms, offset_ms, old);
+            assert_eq!(error_ms == offset_ms, is_confirmed, "{peer_count} {delay_ms} {age_ms}");
+        }
+    }
+
+    #[test]
     fn correct_clock_is_confirmed_once_execution_has_caught_up() {
         let mut clock = start_clock(0);
-        clock.require_confirmation(0);
+        clock.require_confirmation(0, 3);
         let old = LedgerTime { time_ms: START_MS - 60_000, ..LEDGER };
         assert_eq!(read_error_ms(&mut clock, 0, 0, old), -60_000);
         assert_eq!(read_error_ms(&mut clock, 1, 0, LEDGER), 0);

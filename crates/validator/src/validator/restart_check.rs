@@ -34,7 +34,8 @@ impl Validator {
         if let Some(first_round) = self.restart.advance_stage(&progress) {
             let bound = self.restart.get_answered_round().map(|round| round + BOUND_MARGIN_ROUNDS);
             if bound.is_some_and(|bound| progress.notarized_round >= bound) {
-                self.clock.require_confirmation(now_us);
+                self.clock
+                    .require_confirmation(now_us, self.network.bounds.get_unimpaired_quorum());
             }
             self.start_signing(first_round);
             self.log.start_mirroring();

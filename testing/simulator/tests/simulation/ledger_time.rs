@@ -1,7 +1,9 @@
 //! Ledger time under wrong clocks, false readings, halts and resets.
 
 use pelham_adversary::Strategy;
-use pelham_simulator::{Family, Fault, Report, Scenario, Simulation, TimeSample, Violation};
+use pelham_simulator::{
+    Family, Fault, Impairment, Report, Scenario, Simulation, TimeSample, Violation,
+};
 use pelham_types::{MemberSet, Timing, ValidatorIndex};
 
 use crate::{SECOND_US, run_scenario, timing::find_highest_latency_us};
@@ -113,6 +115,28 @@ fn reboots_with_fast_clocks_do_not_move_the_time_of_a_running_ledger() {
         }
         let lags_ms = list_lags_ms(&run_scenario(scenario), |sample| sample.entry_count > 0);
         assert!(lags_ms.iter().all(|lag_ms| (0..5000).contains(lag_ms)), "{seed}: {lags_ms:?}");
+    }
+}
+
+#[test]
+fn reboots_during_slow_rounds_leave_no_lag_of_ledger_time() {
+    for seed in 0..4 {
+        let mut scenario = Scenario::new(seed, 6, 170 * SECOND_US).unwrap();
+        (scenario.bundle_interval_us, scenario.is_latency_checked) = (SECOND_US / 2, false);
+        for (at_us, delay_us) in [(SECOND_US, 2 * SECOND_US), (150 * SECOND_US, 0)] {
+            let fault = Fault::Impair(scenario.get_members(), Impairment::SyncDelay(delay_us));
+            scenario.faults.push((at_us, fault));
+        }
+        for index in ValidatorIndex::iter_first(6) {
+            let (targets, at_us) =
+                ([index].into_iter().collect(), (10 + 20 * u64::from(index.0)) * SECOND_US);
+            scenario
+                .faults
+                .extend([(at_us, Fault::LosePower(targets)), (at_us, Fault::Start(targets))]);
+        }
+        let lags_ms =
+            list_lags_ms(&run_scenario(scenario), |x| x.certified_at_us > 165 * SECOND_US);
+        assert!(lags_ms.iter().all(|lag_ms| (0..3000).contains(lag_ms)), "{seed}: {lags_ms:?}");
     }
 }
 
