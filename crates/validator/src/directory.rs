@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pelham_execution::{LOG_NAME, recover_log};
 use pelham_storage::{
-    FileSystem, IoContext, Log, LogPosition, StorageError, set_aside_files, state_file,
+    Access, FileSystem, IoContext, Log, LogPosition, StorageError, set_aside_files, state_file,
 };
 use pelham_types::{CommitteeProof, Digest, Notarization, ValidatorIndex};
 
@@ -17,6 +17,9 @@ use crate::{
 
 const EPOCH_FILE_NAME: &str = "epoch";
 const EPOCH_FORMAT_VERSION: u32 = 1;
+/// A temporary file whose sync shows that the disk works.
+const PROBE_FILE_NAME: &str = "disk_probe";
+const PROBE_READ_BYTES: usize = 1 << 20;
 
 /// Creates the logs of validator `index`, whose keys have never signed anything.
 ///
@@ -51,6 +54,26 @@ fn create_vote_log(
     let batch_log_salt = Log::read_salt(&**file_system, LOG_NAME)?;
     Manifest { origin_salt: log.get_salt(), batch_log_salt, start: LogPosition::START }
         .write_file(&**file_system)
+}
+
+/// Returns whether a read of the file `name` fails although the disk works, and an error if that cannot write.
+/// An I/O error alone may be from a write or from the whole disk, and a replaced log counts as a lost disk.
+pub(crate) fn has_unreadable_sector(
+    file_system: &dyn FileSystem,
+    name: &str,
+) -> Result<bool, StorageError> {
+    state_file::write_contents(file_system, PROBE_FILE_NAME, name.as_bytes())?;
+    file_system.remove_file(PROBE_FILE_NAME).for_file(PROBE_FILE_NAME)?;
+    let read_file = || {
+        let file = file_system.open_file(name, Access::Direct)?;
+        let (length, mut buffer) = (file.get_length()?, vec![0; PROBE_READ_BYTES]);
+        (0..length).step_by(PROBE_READ_BYTES).try_for_each(|offset| {
+            let byte_count = (length - offset).min(PROBE_READ_BYTES as u64) as usize;
+            file.read_exact_at(&mut buffer[..byte_count], offset)
+        })
+    };
+    let result = read_file().for_file(name);
+    Ok(result.is_err_and(|error| error.is_data_loss() && !error.is_damage()))
 }
 
 /// Makes a batch log usable whose replay has failed with `cause`, and replaces the vote log, whose

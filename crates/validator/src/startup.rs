@@ -12,7 +12,7 @@ use pelham_types::{Cryptography, FullBlock, Height, Network, ValidatorIndex};
 
 use crate::{
     MirrorMemory, Settings, StartMode, VOTE_LOG_NAME, Validator, ValidatorError,
-    directory::{recover_batch_log, replace_vote_log},
+    directory::{has_unreadable_sector, recover_batch_log, replace_vote_log},
     log::{BatchLog, BatchPositions, Manifest, Record, ReplayPositions, VoteLog, migration},
     network_restart::LogTail,
     owner::{Owner, Ownership, claim_directory},
@@ -90,15 +90,7 @@ pub(crate) fn open_directory(
     is_tail_needed: bool,
 ) -> Result<OpenDirectory, ValidatorError> {
     for _ in [LOG_NAME, VOTE_LOG_NAME] {
-        let result = match replay_directory(setup, is_tail_needed) {
-            // Only a repeated I/O error shows an unreadable sector.
-            Err(ValidatorError::Storage(error @ StorageError::Io { .. }))
-                if error.is_data_loss() =>
-            {
-                replay_directory(setup, is_tail_needed)
-            }
-            result => result,
-        };
+        let result = replay_directory(setup, is_tail_needed);
         let Err(ValidatorError::Storage(error)) = &result else { return result };
         let file = match error {
             StorageError::Missing { file } => file,
@@ -107,6 +99,11 @@ pub(crate) fn open_directory(
             error => error.get_unreadable_file().unwrap_or_default(),
         };
         if !file.starts_with(VOTE_LOG_NAME) && !file.starts_with(LOG_NAME) {
+            return result;
+        }
+        if matches!(error, StorageError::Io { .. })
+            && !has_unreadable_sector(&*setup.file_system, file)?
+        {
             return result;
         }
         tracing::warn!(%error, "the log is unusable; recovering from peers");

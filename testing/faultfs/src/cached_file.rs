@@ -203,7 +203,7 @@ impl File for CachedFile {
         let mut state = self.state.lock();
         let file = state.get_durable_file()?;
         self.faults.lock().start_operation()?;
-        let verdict = self.faults.lock().check_sync();
+        let verdict = self.faults.lock().check_file_sync();
         if matches!(verdict, Ok(false)) {
             return Ok(());
         }

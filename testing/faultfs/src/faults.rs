@@ -2,6 +2,8 @@
 
 use std::io;
 
+use crate::memory_disk::EIO;
+
 /// The injected faults, and the counters on which they depend.
 #[derive(Debug, Default)]
 pub(crate) struct Faults {
@@ -13,6 +15,8 @@ pub(crate) struct Faults {
     pub remaining_operations: Option<u64>,
     pub is_sync_failing: bool,
     pub is_sync_ignored: bool,
+    /// The number of syncs of files that still succeed.
+    pub remaining_file_syncs: Option<u64>,
 }
 
 impl Faults {
@@ -31,6 +35,14 @@ impl Faults {
             return Err(io::Error::other("injected fsync failure"));
         }
         Ok(!self.is_sync_ignored)
+    }
+
+    /// Like [`Self::check_sync`], for the sync of a file.
+    pub fn check_file_sync(&mut self) -> io::Result<bool> {
+        if let Some(count) = &mut self.remaining_file_syncs {
+            *count = count.checked_sub(1).ok_or_else(|| io::Error::from_raw_os_error(EIO))?;
+        }
+        self.check_sync()
     }
 
     pub fn get_free_bytes(&self) -> u64 {

@@ -121,6 +121,16 @@ impl MemoryFileSystem {
         self.cache.faults.lock().is_sync_failing = is_failing;
     }
 
+    /// Makes the syncs of the file `name` fail with `EIO`. Returns false if there is no such file.
+    pub fn fail_syncs_of(&self, name: &str) -> bool {
+        self.disk.files.lock().get(name).map(|file| *file.are_syncs_failing.lock() = true).is_some()
+    }
+
+    /// Makes the syncs of files fail with `EIO` after `sync_count` more. Those of the directory succeed.
+    pub fn fail_after_file_syncs(&self, sync_count: Option<u64>) {
+        self.cache.faults.lock().remaining_file_syncs = sync_count;
+    }
+
     /// Makes every sync succeed without effect. This plants a bug that a checker must detect.
     pub fn set_sync_ignored(&self, is_ignored: bool) {
         self.cache.faults.lock().is_sync_ignored = is_ignored;

@@ -9,7 +9,7 @@ use pelham_storage::{Access, File, FileSystem};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const EIO: i32 = 5;
+pub(crate) const EIO: i32 = 5;
 
 #[derive(Debug)]
 pub(crate) struct MemoryDisk {
@@ -24,6 +24,8 @@ pub(crate) struct MemoryFile {
     pub unreadable_offset: Mutex<Option<u64>>,
     /// Whether a write to a part of the page of `unreadable_offset` fails too.
     pub are_partial_writes_failing: Mutex<bool>,
+    /// Whether its syncs fail with `EIO`.
+    pub are_syncs_failing: Mutex<bool>,
     /// The offset whose next read fails with a timeout.
     pub timeout_offset: Mutex<Option<u64>>,
     /// An offset, and the number of its reads after which its byte is inverted.
@@ -136,6 +138,6 @@ impl File for MemoryFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        Ok(())
+        if *self.are_syncs_failing.lock() { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
     }
 }

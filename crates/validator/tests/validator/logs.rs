@@ -9,9 +9,9 @@ use pelham_types::{
     BatchId, Bundle, EncodedBundle, Timing, TimingPolicy, ValidatorIndex,
     frame::{AvailabilityMessage, ConsensusMessage, Message, Topic},
 };
-use pelham_validator::{BundleInbox, Input, Links, Node, Phase};
+use pelham_validator::{BundleInbox, Input, Links, Node, Phase, Validator};
 
-use crate::Scenario;
+use crate::{Scenario, create_setup};
 
 const AUTHOR: ValidatorIndex = ValidatorIndex(5);
 
@@ -267,5 +267,42 @@ fn unreadable_sector_in_any_file_of_the_logs_stops_no_start() {
         scenario.reopen_validator();
         let is_recovering = scenario.validator.get_status().phase == Phase::Recovering;
         assert!(is_recovering || !name.ends_with(".segment"), "{name}");
+    }
+}
+
+#[test]
+fn failed_syncs_stop_a_start_and_keep_the_logs() {
+    for name in ["log.00000000.segment", "votes.00000000.segment"] {
+        let (mut scenario, _) = Scenario::create_with_ack();
+        let (disk, keys) = (scenario.disk.clone(), &scenario.dealt.validator_keys[0]);
+        assert!(disk.fail_syncs_of(name));
+        assert!(Validator::open(create_setup(&scenario.network, keys, disk.clone())).is_err());
+        // A snapshot has no faults.
+        disk.restore_snapshot(&disk.take_snapshot());
+        scenario.reopen_validator();
+        assert_eq!(scenario.validator.get_status().phase, Phase::Asking, "{name}");
+    }
+}
+
+#[test]
+fn failed_reads_keep_the_logs_while_the_disk_cannot_write_either() {
+    for name in ["log.00000000.segment", "votes.00000000.segment"] {
+        let (mut scenario, _) = Scenario::create_with_ack();
+        let (disk, intact) = (scenario.disk.clone(), scenario.disk.take_snapshot());
+        for sync_count in 0.. {
+            disk.restore_snapshot(&intact);
+            assert!(disk.fail_reads_at(name, 0));
+            disk.fail_after_file_syncs(Some(sync_count));
+            let keys = &scenario.dealt.validator_keys[0];
+            let error = Validator::open(create_setup(&scenario.network, keys, disk.clone())).err();
+            disk.fail_after_file_syncs(None);
+            // A snapshot has no unreadable sectors.
+            disk.restore_snapshot(&disk.take_snapshot());
+            scenario.reopen_validator();
+            assert_eq!(scenario.validator.get_status().phase, Phase::Asking, "{name} {sync_count}");
+            if error.unwrap().to_string().contains("disk_probe") {
+                break;
+            }
+        }
     }
 }
