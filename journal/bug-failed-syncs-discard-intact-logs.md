@@ -9,6 +9,8 @@ Once the disks worked, all three were recovering from an incomplete log, and not
 
 **Fix.** After an I/O error on a log, the start writes and syncs a new file, and then reads the log's file. Only if the first succeeds and the second fails does it replace the logs. Otherwise it stops and keeps them. That replaces the second replay.
 
-**Tests.** `failed_syncs_stop_a_start_and_keep_the_logs` and `failed_reads_keep_the_logs_while_the_disk_cannot_write_either` failed before. `unreadable_sector_in_any_file_of_the_logs_stops_no_start` still passes.
+The logs of repaired chunks and of the backfill had the same mistake, and reported intact segments as damaged. So the file system no longer reports a failed sync or direct write as a media error, for any file.
+
+**Tests.** `failed_sync_or_direct_write_is_no_data_loss`, `failed_syncs_stop_a_start_and_keep_the_logs` and `failed_reads_keep_the_logs_while_the_disk_cannot_write_either` failed before. `unreadable_sector_in_any_file_of_the_logs_stops_no_start` still passes.
 
 **Cost.** One transient read error now stops a start, which the supervisor repeats. An unreadable log costs one more read of its segment, and one replay less.

@@ -129,7 +129,7 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.directory.sync_all()
+        self.directory.sync_all().map_err(mark_write_error)
     }
 
     fn get_written_bytes(&self) -> u64 {
@@ -201,6 +201,12 @@ impl DiskFile {
     fn release_old_pages(&self, _written: std::ops::Range<u64>) {}
 }
 
+/// Keeps the kind and the text of `error`, and drops its error number. The `EIO` of a call that reads
+/// nothing then does not count as an unreadable sector in [`StorageError::is_data_loss`].
+fn mark_write_error(error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), error)
+}
+
 /// Lends `action` a page-aligned buffer of `length` bytes, which each thread reuses.
 fn use_aligned_buffer<T>(length: usize, action: impl FnOnce(&mut [u8]) -> T) -> T {
     thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
@@ -230,6 +236,7 @@ impl File for DiskFile {
         }
         (bytes.chunks(MAX_TRANSFER_BYTES).zip((offset..).step_by(MAX_TRANSFER_BYTES)))
             .try_for_each(|(chunk, offset)| self.write_direct(chunk, offset))
+            .map_err(mark_write_error)
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -245,7 +252,7 @@ impl File for DiskFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data().map_err(mark_write_error)
     }
 
     #[cfg(target_os = "linux")]
@@ -257,5 +264,28 @@ impl File for DiskFile {
 
     fn get_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
         self.is_direct.then(|| self.file.as_fd())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::IoContext;
+
+    #[test]
+    fn failed_sync_or_direct_write_is_no_data_loss() {
+        let file = fs::File::from(std::os::fd::OwnedFd::from(io::pipe().unwrap().1));
+        let file = DiskFile { file, is_direct: true, written_bytes: Arc::default() };
+        for result in [file.sync_data(), file.write_all_at(&[0; PAGE_BYTES], 0)] {
+            assert_eq!(result.unwrap_err().raw_os_error(), None);
+        }
+        let convert_error = |number| {
+            Err::<(), _>(mark_write_error(io::Error::from_raw_os_error(number)))
+                .for_file("a")
+                .unwrap_err()
+        };
+        assert!(!convert_error(rustix::io::Errno::IO.raw_os_error()).is_data_loss());
+        let error = convert_error(rustix::io::Errno::NOSPC.raw_os_error());
+        assert!(matches!(error, StorageError::DiskFull { .. }));
     }
 }
