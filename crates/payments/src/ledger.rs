@@ -107,6 +107,10 @@ pub trait Ledger: Sync {
         entry: &CertifiedEntry,
     ) -> impl Future<Output = Result<TransferContent, Unavailable>> + Send;
 
+    /// Makes each later read reflect every entry that any process has received before this call. Without it, a
+    /// read can come from validators that lack a certificate which the bank has got through another connector.
+    fn refresh_reads(&self) -> impl Future<Output = Result<(), Unavailable>> + Send;
+
     /// Returns a header that was the newest at some time during the current request.
     fn fetch_recent_header(&self) -> impl Future<Output = Result<Header, Unavailable>> + Send;
 
@@ -116,4 +120,19 @@ pub trait Ledger: Sync {
     /// Waits until the certified ledger time is at least `time_ms`.
     fn wait_until_time(&self, time_ms: u64)
     -> impl Future<Output = Result<(), Unavailable>> + Send;
+}
+
+/// Returns the result of `read`, which looks for an entry that the bank has seen. If `is_missing` holds for that
+/// result, `read` is repeated after [`Ledger::refresh_reads`].
+pub(crate) async fn confirm_read<T, F: Future<Output = Result<T, Unavailable>>>(
+    ledger: &impl Ledger,
+    read: impl Fn() -> F,
+    is_missing: impl FnOnce(&T) -> bool,
+) -> Result<T, Unavailable> {
+    let result = read().await?;
+    if !is_missing(&result) {
+        return Ok(result);
+    }
+    ledger.refresh_reads().await?;
+    Box::pin(read()).await
 }

@@ -6,7 +6,7 @@
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_types::{AccountId, Kind, Outcome, ReasonCode, Role, TransferId};
 
-use crate::{Ledger, Unavailable, links::find_keyed_entry};
+use crate::{Ledger, Unavailable, ledger::confirm_read, links::find_keyed_entry};
 
 /// Returns the completion of `entry` if that is an open payment's first entry and has one, and
 /// otherwise `entry`.
@@ -81,10 +81,13 @@ pub async fn find_payment(
     debtor: AccountId,
     id: TransferId,
 ) -> Result<Option<CertifiedEntry>, Unavailable> {
-    let entry = match debtor == ledger.get_member() {
-        true => find_keyed_entry(ledger, debtor, id).await?,
-        false => ledger.find_entry(debtor, id, 0).await?,
+    let find_entry = || async move {
+        match debtor == ledger.get_member() {
+            true => find_keyed_entry(ledger, debtor, id).await,
+            false => ledger.find_entry(debtor, id, 0).await,
+        }
     };
+    let entry = confirm_read(ledger, find_entry, Option::is_none).await?;
     Ok(entry.filter(|certified| {
         let entry = certified.get_entry();
         entry.get_role() == Role::Payment && entry.has_party(ledger.get_member())

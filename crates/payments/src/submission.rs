@@ -640,6 +640,11 @@ impl Ledger for Submission {
         Box::pin(self.get_reads().content_queue.read_content(entry, read_batch)).await
     }
 
+    async fn refresh_reads(&self) -> Result<(), Unavailable> {
+        let poll = || self.get_client().fetch_recent_configuration(Duration::ZERO);
+        self.run_read(1, poll).await.map(drop)
+    }
+
     async fn fetch_recent_header(&self) -> Result<Header, Unavailable> {
         let mut known = self.get_reads().recent_header.lock().await;
         match *known {

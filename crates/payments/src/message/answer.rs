@@ -11,12 +11,15 @@ use pelham_iso20022::{
 use pelham_types::AccountId;
 
 use super::{
-    selection::{RETRY_DELAY, Search, Selection, list_forwarded_payments, reject_ambiguous_debtor},
+    selection::{
+        Search, Selection, has_no_original, list_forwarded_payments, reject_ambiguous_debtor,
+    },
     status_query::PreparedQuery,
 };
 use crate::{
     Ledger, OperationResult,
     answers::{NamedPayment, answer_named_payments},
+    ledger::confirm_read,
     open_payments::awaits_answer_of,
     settlement::build_status,
 };
@@ -69,11 +72,8 @@ impl PreparedAnswer {
     }
 
     async fn select_payment(&self, ledger: &impl Ledger) -> NamedPayment {
-        let mut selection = self.search_debtors(ledger).await?;
-        if selection.as_ref().is_err_and(|rejection| rejection.reason == Reason::UnknownOriginal) {
-            tokio::time::sleep(RETRY_DELAY).await;
-            selection = Box::pin(self.search_debtors(ledger)).await?;
-        }
+        let selection =
+            confirm_read(ledger, || self.search_debtors(ledger), has_no_original).await?;
         Ok(selection.map_err(|rejection| rejection.detail))
     }
 

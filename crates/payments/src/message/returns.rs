@@ -14,12 +14,10 @@ use pelham_iso20022::{
 };
 use pelham_types::{AccountId, CloseReason, Entry, Kind, Outcome, TransferId, derive_transfer_id};
 
-use super::{
-    selection::{RETRY_DELAY, Search},
-    transaction::PreparedTransaction,
-};
+use super::{selection::Search, transaction::PreparedTransaction};
 use crate::{
     Ledger, Unavailable,
+    ledger::confirm_read,
     legacy::{self, Relation},
     settlement::build_status,
 };
@@ -184,11 +182,12 @@ impl PreparedTransaction {
         let original = self.transaction.get_original().expect("a valid return has an original");
         let search =
             Search { original, debtor: payment.creditor, counterparty: Some(payment.creditor) };
-        let mut selection = search.select_payment(ledger).await?;
-        if selection.as_ref().is_ok_and(|(_, entry)| !entry.get_outcome().is_final()) {
-            tokio::time::sleep(RETRY_DELAY).await;
-            selection = Box::pin(search.select_payment(ledger)).await?;
-        }
+        let selection = confirm_read(
+            ledger,
+            || search.select_payment(ledger),
+            |selection| selection.as_ref().is_ok_and(|(_, entry)| !entry.get_outcome().is_final()),
+        )
+        .await?;
         let check = |(booking, certified)| Ok((check_returnable(&booking, &payment)?, certified));
         let (entry, certified) = match selection.and_then(check) {
             Ok(selected) => selected,

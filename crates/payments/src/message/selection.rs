@@ -2,7 +2,7 @@
 //!
 //! One stated value selects one entry. Every other stated value is only compared, and must agree.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use pelham_client::{CertifiedEntry, PayloadResult, TransferContent};
@@ -15,16 +15,18 @@ use pelham_types::{AccountId, Outcome, Role};
 use crate::{
     Ledger, Unavailable,
     booking::{build_booking, extract_references},
+    ledger::confirm_read,
     links::{find_keyed_entry, follow_links},
     open_payments::{awaits_answer_of, find_latest_entry},
 };
 
-/// The bank may know a payment, or its completion, from a validator that is this far ahead of those
-/// that answered.
-pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
-
 /// The selected value, or why there is none.
 pub(super) type Selection<T> = Result<Result<T, Rejection>, Unavailable>;
+
+/// Returns whether `selection` has found no payment.
+pub(super) fn has_no_original<T>(selection: &Result<T, Rejection>) -> bool {
+    selection.as_ref().is_err_and(|rejection| rejection.reason == Reason::UnknownOriginal)
+}
 
 /// A search among the payments between the signing member and another one.
 pub(super) struct Search<'a> {
@@ -237,12 +239,7 @@ impl Search<'_> {
 
     /// Like [`Self::select_entry`], for a payment that the bank has seen.
     async fn select_known_entry(&self, ledger: &impl Ledger) -> Selection<CertifiedEntry> {
-        let selection = self.select_entry(ledger).await?;
-        if selection.as_ref().is_err_and(|rejection| rejection.reason == Reason::UnknownOriginal) {
-            tokio::time::sleep(RETRY_DELAY).await;
-            return Box::pin(self.select_entry(ledger)).await;
-        }
-        Ok(selection)
+        confirm_read(ledger, || self.select_entry(ledger), has_no_original).await
     }
 
     /// Returns the entry of the first stated value among the location, the debtor's registered

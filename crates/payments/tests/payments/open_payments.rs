@@ -1,13 +1,14 @@
 //! An open payment can be ended by any later request, and returned once it has settled.
 
-use std::{num::NonZeroU32, pin::pin, time::Duration};
+use std::{num::NonZeroU32, pin::pin, sync::atomic::Ordering, time::Duration};
 
 use futures_util::future::select;
 use pelham_client::{CertifiedEntry, Mode, Transfer, TransferResult};
 use pelham_iso20022::format_ledger_reference;
 use pelham_payments::{
-    Ledger,
-    open_payments::{answer_payment, cancel_payment, finish_open_payment},
+    Answer, Ledger,
+    open_payments::{answer_payment, cancel_payment, find_payment, finish_open_payment},
+    submit_answers,
 };
 use pelham_types::{AccountId, IdElement, Outcome};
 use tokio::time::sleep;
@@ -15,7 +16,7 @@ use tokio::time::sleep;
 use crate::{
     examples::{PACS008, replace_element},
     fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, build_submission},
-    memory::{MAX_READ_LAG, Options},
+    memory::{MAX_READ_LAG, Options, Session},
     requests::{Credit, EUR, Return, Transaction, summarize_status},
 };
 
@@ -98,6 +99,46 @@ fn another_process_returns_a_payment_right_after_its_acceptance() {
         settled_count += usize::from(code == "ACSC");
     }
     assert!(settled_count > 100, "only {settled_count} returns have settled");
+}
+
+/// The bank has seen each entry through another connector, whose validators are ahead.
+#[test]
+fn a_process_with_stale_reads_answers_cancels_and_returns_a_payment() {
+    fn run_stale_session<T>(
+        fixture: &Fixture,
+        member: AccountId,
+        task: impl AsyncFnOnce(&Session) -> T,
+    ) -> T {
+        fixture.run_session(member, async |session| {
+            session.has_stale_reads.store(true, Ordering::Relaxed);
+            task(session).await
+        })
+    }
+    let fixture = Fixture::new(IdElement::Uetr);
+    let first = open_payment(&fixture, Transfer::new(CREDITOR, EUR, 100), Mode::TwoPhase);
+    let answers = [Answer { debtor: DEBTOR, id: first.get_payment_key().1, reason_code: None }];
+    let results =
+        run_stale_session(&fixture, CREDITOR, async |x| submit_answers(x, &answers, false).await);
+    assert_eq!(fixture.get_net_paid_amount(), 100, "{results:?}");
+
+    let transfer = Transfer::new(CREDITOR, EUR, OPENING_BALANCE + 1);
+    let (_, id) =
+        open_payment(&fixture, transfer, Mode::Queued { is_urgent: false }).get_payment_key();
+    let queued = run_stale_session(&fixture, DEBTOR, async |x| find_payment(x, DEBTOR, id).await);
+    assert!(queued.unwrap().is_some());
+
+    fixture.settle_transaction(DEBTOR, Credit::new(1));
+    let original = Credit::new(1).to_original();
+    let request = build_submission(Return {
+        message_id: 1,
+        return_id: Some(1),
+        original,
+        creditor: DEBTOR,
+        amount: 1,
+    });
+    let statuses =
+        run_stale_session(&fixture, CREDITOR, async |x| request.execute_request(x).await);
+    assert_eq!(summarize_status(&statuses[0]), "ACSC");
 }
 
 /// The creditor would credit its customer with the reserved amount, which then returns to the debtor.

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -37,6 +37,8 @@ pub struct Session {
     known_height: AtomicU64,
     /// The number of calls of [`Ledger::find_entry`].
     pub lookup_count: AtomicU64,
+    /// Whether each read trails the certified height as far as `known_height` permits.
+    pub has_stale_reads: AtomicBool,
 }
 
 impl Session {
@@ -44,7 +46,16 @@ impl Session {
         let chain = network.lock_chain();
         let (planted_bug, known_height) = (chain.options.planted_bug, chain.cut_over_height.into());
         let (network, lookup_count) = (network.clone(), AtomicU64::new(0));
-        Self { network, member, request_index, planted_bug, known_height, lookup_count }
+        let has_stale_reads = AtomicBool::new(false);
+        Self {
+            network,
+            member,
+            request_index,
+            planted_bug,
+            known_height,
+            lookup_count,
+            has_stale_reads,
+        }
     }
 
     /// Waits for one round trip, which may fail.
@@ -68,7 +79,9 @@ impl Session {
         let chain = &mut *self.network.lock_chain();
         let max_lag = if chain.has_faults { MAX_READ_LAG } else { Duration::ZERO };
         let lag = chain.rng.random_range(Duration::ZERO..=max_lag);
-        let height = self.raise_known_height(chain.get_past_height(lag).max(min_height));
+        let is_stale = self.has_stale_reads.load(Ordering::Relaxed);
+        let height = if is_stale { 0 } else { chain.get_past_height(lag) };
+        let height = self.raise_known_height(height.max(min_height));
         let entry = select_entry(chain).map(|stored| stored.certified.clone());
         Ok(entry.filter(|entry| entry.get_header().height <= height))
     }
@@ -279,6 +292,10 @@ impl Ledger for Session {
     async fn read_content(&self, entry: &CertifiedEntry) -> Result<TransferContent, Unavailable> {
         self.wait_for_response().await?;
         Ok(self.network.lock_chain().read_content(self.member, entry.get_cursor()))
+    }
+
+    async fn refresh_reads(&self) -> Result<(), Unavailable> {
+        self.fetch_recent_header().await.map(drop)
     }
 
     async fn fetch_recent_header(&self) -> Result<Header, Unavailable> {
