@@ -1,5 +1,7 @@
 # The connector's threads
 
+[A later entry](bug-connector-backlog.md) supersedes its rule for a lack of CPU time.
+
 It supersedes the result of [the CPU time of a pacs.008](connector-cpu.md), and the rule for a lack of CPU time in [the connector under overload](connector-overload.md).
 
 **Problem.** On 120 machines of 4 cores under attack, the largest bank's pacs.008 had a p99 of 9 to 15 s at 8,100 a second, although its bundles took 1.6 s. Its machine was 92% busy, with much of that in page faults for pending requests.

@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use axum::{Extension, body::HttpBody, extract::Request};
+use axum::{Extension, body::HttpBody, extract::Request, http::Version};
 use bytes::Bytes;
 use memchr::memmem::Finder;
 use pelham_iso20022::MAX_MESSAGE_BYTES;
@@ -18,8 +18,9 @@ use tokio::{
 use super::{
     body::{MAX_JSON_BYTES, START_BYTES, discard_request, read_body},
     error::{ApiError, WAITING_TRANSFERS},
-    response::{ResponsePermit, is_excess_request},
+    response::ResponsePermit,
     retry_delay::RetryDelay,
+    worker::find_backlog,
 };
 
 /// The largest message, beside two seconds of 50,000 transfers a second.
@@ -131,15 +132,13 @@ impl Admission {
         &self,
         request: Request,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        let is_bulk = is_bulk_request(&request);
-        if let Err(error) = self.check_capacity(is_bulk, is_excess_request()) {
+        let (is_bulk, version) = (is_bulk_request(&request), request.version());
+        if let Err(error) = self.check_capacity(is_bulk) {
             discard_request(request);
             return Err(self.record_refusal(error));
         }
         let body = self.read_body(request).await?;
-        // Many requests may have passed the first check while their bodies were on the way.
-        self.check_capacity(is_bulk, false).map_err(|error| self.record_refusal(error))?;
-        self.retry_delay.record_admission();
+        self.wait_for_start(&body.0, is_bulk, version).await?;
         Ok(body)
     }
 
@@ -149,25 +148,24 @@ impl Admission {
         &self,
         request: Request,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        let (is_bulk, is_excess) = (is_bulk_request(&request), is_excess_request());
-        let check_start = |body: &[u8]| match self.check_capacity(is_bulk, is_excess) {
+        let (is_bulk, version) = (is_bulk_request(&request), request.version());
+        let check_start = |body: &[u8]| match self.check_capacity(is_bulk) {
             Err(error) if !may_have_answers(body) => Err(self.record_refusal(error)),
             _ => Ok(()),
         };
         let reserve_bytes = |count| self.reserve_bytes(count);
         let (body, permit) =
             read_body(request, MAX_MESSAGE_BYTES, reserve_bytes, check_start).await?;
-        if body.len() > START_BYTES {
-            check_start(&body)?;
+        if !may_have_answers(&body) {
+            self.wait_for_start(&body, is_bulk, version).await?;
         }
-        self.retry_delay.record_admission();
         Ok((body, permit))
     }
 
     /// Refuses a message that was admitted as a pacs.002, if it has no answers and there is no capacity.
     pub(super) fn check_exemption(&self, body: &[u8], answer_count: usize) -> Result<(), ApiError> {
         match answer_count == 0 && may_have_answers(body) {
-            true => self.check_capacity(false, false).map_err(|error| self.record_refusal(error)),
+            true => self.check_capacity(false).map_err(|error| self.record_refusal(error)),
             false => Ok(()),
         }
     }
@@ -178,10 +176,26 @@ impl Admission {
         if submission.is_refused() { Err(refuse()) } else { Ok(()) }
     }
 
-    fn check_capacity(&self, is_bulk: bool, is_excess: bool) -> Result<(), ApiError> {
-        if is_excess {
-            return Err(ApiError::from_overload("requests for this connector's cores"));
+    /// Waits for the CPU time for a payment whose body has arrived, unless there is no capacity for it.
+    async fn wait_for_start(
+        &self,
+        body: &[u8],
+        is_bulk: bool,
+        version: Version,
+    ) -> Result<(), ApiError> {
+        if let Some(backlog) = find_backlog()
+            && !backlog.wait_for_start(body.len(), version).await
+        {
+            let error = ApiError::from_overload("requests for this connector's cores");
+            return Err(self.record_refusal(error));
         }
+        // Many requests may have passed the first check meanwhile.
+        self.check_capacity(is_bulk).map_err(|error| self.record_refusal(error))?;
+        self.retry_delay.record_admission();
+        Ok(())
+    }
+
+    fn check_capacity(&self, is_bulk: bool) -> Result<(), ApiError> {
         self.settler.check_capacity()?;
         Ok(if is_bulk { self.settler.check_bulk_capacity() } else { Ok(()) }?)
     }

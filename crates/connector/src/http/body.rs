@@ -29,8 +29,8 @@ const MIN_BYTES_PER_SECOND: usize = 1 << 20;
 const MAX_PREALLOCATED_BYTES: u64 = 16 << 10;
 /// The start of a body, which tells its kind.
 pub(super) const START_BYTES: usize = 16 << 10;
-/// Parsing this many bytes takes about a millisecond.
-const MAX_INLINE_BYTES: usize = 64 << 10;
+/// Parsing this many bytes takes about 10 ms.
+pub(super) const MAX_INLINE_BYTES: usize = 1 << 20;
 
 /// Reads up to `max_bytes`, and calls `reserve_bytes` as they arrive, so that a stalled sender holds
 /// only what it has sent. Calls `check_start` with the first [`START_BYTES`] or more, or the whole body.

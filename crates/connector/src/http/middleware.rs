@@ -1,11 +1,12 @@
 //! What precedes and follows the handler of every request.
 //!
-//! The route of single ISO 20022 messages bypasses the router, whose layers would take a tenth of its time.
+//! The routes of single payments bypass the router, whose layers would take a tenth of a payment's time, and
+//! half of a refusal's.
 
 use std::sync::Arc;
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::{MatchedPath, Request, State},
     http::{HeaderValue, Method, header},
     middleware::Next,
@@ -18,10 +19,12 @@ use hyper_util::service::TowerToHyperService;
 use super::{
     Service,
     caller::{Caller, refuse_credentials},
+    extract::Query,
     messages::{MESSAGE_PATH, submit_message},
     request_log::RequestRecord,
     routes::{Access, find_route},
     scope::refuse_scope,
+    submit::{TRANSFER_PATH, submit_transfer},
 };
 
 /// Passes the requests of one connection to their handlers.
@@ -37,17 +40,35 @@ impl Dispatcher {
     }
 
     pub fn dispatch_request(&self, mut request: Request) -> BoxFuture<'static, Response> {
-        if request.method() != Method::POST || request.uri().path() != MESSAGE_PATH {
-            request.extensions_mut().insert(Arc::clone(&self.caller));
-            return self.router.call(request).map(IntoResponse::into_response).boxed();
+        match (request.method(), request.uri().path()) {
+            (&Method::POST, MESSAGE_PATH) => {
+                self.bypass_router(MESSAGE_PATH, submit_message, request)
+            }
+            (&Method::POST, TRANSFER_PATH) => {
+                let submit = |service, record, request: Request| async {
+                    let query = Query::parse(request.uri())?;
+                    submit_transfer(State(service), query, Extension(record), request).await
+                };
+                self.bypass_router(TRANSFER_PATH, submit, request)
+            }
+            _ => {
+                request.extensions_mut().insert(Arc::clone(&self.caller));
+                self.router.call(request).map(IntoResponse::into_response).boxed()
+            }
         }
+    }
+
+    fn bypass_router<F: Future<Output: IntoResponse> + Send>(
+        &self,
+        path: &str,
+        submit: impl FnOnce(Arc<Service>, Arc<RequestRecord>, Request) -> F + Send + 'static,
+        request: Request,
+    ) -> BoxFuture<'static, Response> {
         let service = Arc::clone(&self.service);
-        let (record, result) = check_request(&service, &self.caller, Some(MESSAGE_PATH), request);
+        let (record, result) = check_request(&service, &self.caller, Some(path), request);
         Box::pin(async move {
             let response = match result {
-                Ok(request) => {
-                    submit_message(service, Arc::clone(&record), request).await.into_response()
-                }
+                Ok(request) => submit(service, Arc::clone(&record), request).await.into_response(),
                 Err(refusal) => *refusal,
             };
             finish_response(&record, response)

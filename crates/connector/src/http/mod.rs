@@ -7,6 +7,7 @@
 
 mod account;
 mod admission;
+mod backlog;
 mod body;
 mod caller;
 mod error;

@@ -8,7 +8,7 @@ use std::{
     future::poll_fn,
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll, Waker, ready},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
@@ -41,17 +41,6 @@ const MAX_TURN_WAIT: Duration = Duration::from_secs(300);
 tokio::task_local! {
     /// The time since which this HTTP/2 stream has been sending its last chunk, if it still is.
     static SENDING_SINCE: Cell<Option<Instant>>;
-}
-
-thread_local! {
-    /// Whether the request that is being polled has found its worker overloaded.
-    static IS_EXCESS: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Returns whether the current request must be refused for lack of CPU time. This holds only until it
-/// first waits.
-pub(super) fn is_excess_request() -> bool {
-    IS_EXCESS.get()
 }
 
 /// The part of a response that holds a permit until the body is written.
@@ -145,46 +134,26 @@ impl StreamExecutor {
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
     fn execute(&self, stream: F) {
-        let (mut stream, queued) = (Box::pin(stream), self.placement.worker.queue_request());
-        let mut since = None;
-        // A refusal thus needs no task, and does not wait behind the backlog.
-        if queued.is_none() {
-            let is_finished;
-            IS_EXCESS.set(true);
-            (is_finished, since) = SENDING_SINCE.sync_scope(Cell::new(None), || {
-                let result = stream.as_mut().poll(&mut Context::from_waker(Waker::noop()));
-                (result.is_ready(), SENDING_SINCE.with(Cell::get))
-            });
-            IS_EXCESS.set(false);
-            if is_finished {
-                return;
-            }
-        }
-        let (slow_progress_at, worker) =
-            (self.slow_progress_at.clone(), queued.as_ref().map(|x| x.0));
-        self.placement.spawn_request(
-            worker,
-            SENDING_SINCE.scope(Cell::new(since), async move {
-                drop(queued);
-                let mut timer = None;
-                let poll_stream = |context: &mut Context<'_>| {
-                    let previous = SENDING_SINCE.with(Cell::get);
-                    let is_finished = stream.as_mut().poll(context).is_ready();
-                    let since = SENDING_SINCE.with(Cell::get).filter(|_| !is_finished);
-                    if since != previous && previous.is_some_and(|x| x.elapsed() >= MIN_SLOW_WAIT) {
-                        *slow_progress_at.lock() = Instant::now();
-                    }
-                    if is_finished {
-                        return Poll::Ready(());
-                    }
-                    let Some(since) = since else { return Poll::Pending };
-                    let deadline = since.max(*slow_progress_at.lock()) + WRITE_TIMEOUT;
-                    let timer = timer.get_or_insert_with(|| Box::pin(sleep(WRITE_TIMEOUT)));
-                    timer.as_mut().reset(deadline.min(since + MAX_TURN_WAIT));
-                    timer.as_mut().poll(context)
-                };
-                poll_fn(poll_stream).await;
-            }),
-        );
+        let (mut stream, slow_progress_at) = (Box::pin(stream), self.slow_progress_at.clone());
+        self.placement.spawn_request(SENDING_SINCE.scope(Cell::new(None), async move {
+            let mut timer = None;
+            let poll_stream = |context: &mut Context<'_>| {
+                let previous = SENDING_SINCE.with(Cell::get);
+                let is_finished = stream.as_mut().poll(context).is_ready();
+                let since = SENDING_SINCE.with(Cell::get).filter(|_| !is_finished);
+                if since != previous && previous.is_some_and(|x| x.elapsed() >= MIN_SLOW_WAIT) {
+                    *slow_progress_at.lock() = Instant::now();
+                }
+                if is_finished {
+                    return Poll::Ready(());
+                }
+                let Some(since) = since else { return Poll::Pending };
+                let deadline = since.max(*slow_progress_at.lock()) + WRITE_TIMEOUT;
+                let timer = timer.get_or_insert_with(|| Box::pin(sleep(WRITE_TIMEOUT)));
+                timer.as_mut().reset(deadline.min(since + MAX_TURN_WAIT));
+                timer.as_mut().poll(context)
+            };
+            poll_fn(poll_stream).await;
+        }));
     }
 }

@@ -25,13 +25,13 @@ use rustix::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
+    sync::oneshot,
     time::{Sleep, sleep},
 };
 
 use super::{response::WRITE_TIMEOUT, worker::Worker};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const READ_PAUSE: Duration = Duration::from_millis(2);
 
 pub(super) struct CallerSocket {
     stream: TcpStream,
@@ -41,7 +41,7 @@ pub(super) struct CallerSocket {
     /// Exists while `stream` is not writable. It stays elapsed until the send buffer is full again.
     retry_timer: Option<Pin<Box<Sleep>>>,
     /// Exists while the backlog of requests pauses reads.
-    pause_timer: Option<Pin<Box<Sleep>>>,
+    resume_signal: Option<oneshot::Receiver<()>>,
 }
 
 impl CallerSocket {
@@ -50,7 +50,7 @@ impl CallerSocket {
         worker: &'static Worker,
         needs_user_timeout: Arc<AtomicBool>,
     ) -> Self {
-        Self { stream, worker, needs_user_timeout, retry_timer: None, pause_timer: None }
+        Self { stream, worker, needs_user_timeout, retry_timer: None, resume_signal: None }
     }
 }
 
@@ -60,10 +60,13 @@ impl AsyncRead for CallerSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        while self.worker.must_pause_reads() {
-            let start_timer = || Box::pin(sleep(READ_PAUSE));
-            ready!(self.pause_timer.get_or_insert_with(start_timer).as_mut().poll(context));
-            self.pause_timer = None;
+        if self.resume_signal.is_none() {
+            ready!(self.stream.poll_read_ready(context))?;
+            self.resume_signal = self.worker.backlog.pause_read();
+        }
+        if let Some(signal) = &mut self.resume_signal {
+            ready!(Pin::new(signal).poll(context)).ok();
+            self.resume_signal = None;
         }
         Pin::new(&mut self.stream).poll_read(context, buffer)
     }

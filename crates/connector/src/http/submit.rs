@@ -36,6 +36,8 @@ use pelham_payments::{
     settlement::{get_status, is_already_settled},
 };
 
+pub(super) const TRANSFER_PATH: &str = "/v1/transfers";
+
 #[derive(Serialize, ToSchema)]
 pub(super) struct BatchResponse {
     /// One result for each transfer, in the request's order.
@@ -68,7 +70,7 @@ pub(super) struct ResolveQuery {
 
 /// Submit one transfer and wait for its outcome
 #[utoipa::path(
-    post, path = "/v1/transfers", tag = "submit", params(SubmitQuery),
+    post, path = TRANSFER_PATH, tag = "submit", params(SubmitQuery),
     request_body = TransferRequest,
     responses(
         (status = 200, description = "Settled, now or earlier", body = ResultView),
