@@ -66,8 +66,18 @@ impl PieceQuery for ChunkQuery<'_> {
 impl Holders {
     /// Returns the verified chunks of each of `bundles`, which must fit in one request.
     pub(crate) async fn fetch_chunks(&self, bundles: &[PayloadCommitment]) -> Vec<PieceSet> {
+        self.fetch_chunks_except(bundles, None).await
+    }
+
+    /// Like [`Self::fetch_chunks`], without a request to `excluded`, which is known to lack them.
+    pub(crate) async fn fetch_chunks_except(
+        &self,
+        bundles: &[PayloadCommitment],
+        excluded: Option<ValidatorIndex>,
+    ) -> Vec<PieceSet> {
         let query = ChunkQuery { network: self.get_network(), bundles };
         let mut collector = Collector::new(self, &query, bundles.iter());
+        excluded.into_iter().for_each(|holder| collector.exclude_holder(holder));
         // Some bundles may have enough chunks even if others do not.
         collector.collect_pieces().await;
         collector.piece_sets

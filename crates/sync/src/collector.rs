@@ -192,6 +192,11 @@ impl<'a, Query: PieceQuery> Collector<'a, Query> {
         holders.iter().any(|holder| !self.is_usable(holder))
     }
 
+    /// Never asks `holder`, so that its denials do not raise the number of holders that are asked.
+    pub fn exclude_holder(&mut self, holder: ValidatorIndex) {
+        self.piece_sets.iter_mut().for_each(|set| _ = set.answered.insert(holder));
+    }
+
     /// Stops collecting for the bundle `index`.
     pub fn close_bundle(&mut self, index: usize) {
         self.piece_sets[index] = PieceSet { is_closed: true, ..PieceSet::default() };

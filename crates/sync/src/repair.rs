@@ -312,7 +312,7 @@ impl SyncService {
         let holders =
             if is_urgent { &self.background_holders } else { self.select_holders(bundles) };
         let started_at = Instant::now();
-        let chunk_sets = holders.fetch_chunks(bundles).await;
+        let chunk_sets = holders.fetch_chunks_except(bundles, Some(self.own_index)).await;
         let cost_bytes = estimate_cost_bytes(&self.network, bundles);
         let link_pause = match is_urgent {
             true => Duration::ZERO,

@@ -174,3 +174,26 @@ async fn vacant_index_is_not_a_possible_holder_of_an_unrecoverable_batch() {
     node.sync.set_epoch(chain.network.epoch.clone());
     wait_until(|| node.sync.get_repair_status().unrecoverable_height_count == 0).await;
 }
+
+#[tokio::test]
+async fn repair_asks_only_as_many_holders_as_a_bundle_needs() {
+    let (mut chain, own_index) = (build_chain(12, 0), ValidatorIndex(11));
+    let bundle = chain.generate_bundle(AccountId(0), 5, 2048);
+    chain.add_block(vec![vec![bundle]]);
+    let cluster = Cluster::start(&chain, &[own_index]).await;
+    // With this round trip, no request becomes overdue.
+    let mut genesis = cluster.network.genesis.clone();
+    genesis.timing = pelham_types::Timing::from_round_trip(2000);
+    let network = pelham_types::Network::new(genesis).unwrap().into();
+    let setup = crate::create_setup(&chain, &network, own_index, &cluster.nodes[11].store);
+    // A routine repair of a recent height would ask spare holders.
+    let min_repair_interval = std::time::Duration::from_secs(3600);
+    let sync =
+        pelham_sync::SyncService::new(pelham_sync::SyncSetup { min_repair_interval, ..setup });
+    sync.set_first_signing_round(Some(100));
+    tokio::spawn(async move { panic!("{}", sync.run_repair().await) });
+    wait_until(|| count_unrepaired(&cluster.nodes[11]) == 0).await;
+    let expected =
+        network.get_erasure_code(network.get_signed_data_chunk_count()).get_data_chunk_count();
+    assert_eq!(cluster.sum_counters(|node| &node.chunk_request_count), expected);
+}
