@@ -20,6 +20,6 @@ The fetcher, both downloads, the chunk collector and `abort_if_trickling` all us
 
 **Cost.** An allocation for each request. A request that waits behind over 4 MiB of honest responses may be repeated, as may one for a snapshot head of over 4 MiB.
 The repair received about 16% more on average, possibly for that reason. Why it took 67 MB in slow-link-catch-up.md, and 95 MB or more before this fix, was not found.
-On a saturated link, a Byzantine peer can still delay each request by the time of 4 MiB of junk on its connection. `known_issue_junk_delays_a_backfill_request_on_a_slow_link` shows it with a model of the transport.
+On a saturated link, a Byzantine peer can still delay each request by the time of 4 MiB of junk on its connection. [A later fix](bug-backfill-copies-on-a-slow-link.md) lowered that for a backfill.
 
 **Unresolved.** f + k + 1 peers with slow uplinks count as a saturated downlink, which is outside the fault bounds. The tester's catch-up then took 22 to 31 s, against 10 to 17 s in 0.4.0 (`known_issue_f_plus_k_plus_one_slow_peers_count_as_a_saturated_link`).

@@ -42,7 +42,7 @@ The detector's unit tests and `trickling_peers_extend_no_timeout_of_pooled_reque
 
 **Cost.** A lock for each read of a peer's response, and a timer for each fetch. On a saturated link, false data cannot be told from a slow response before it is complete, so its sender delays the requests that it has.
 A dead connection holds a server's response permit for 10 s instead of 2.4 s. The measurement needs f + k + 1 concurrent responses, so a backfill's copies grow with the network's size.
-`known_issue_backfill_over_a_slow_link_downloads_several_copies` shows that with a model of the transport, in which a backfill of 1.1 MB receives 2.4 times its data with 6 validators, 4.3 times with 19 and 5.6 times with 31. No test shows a chunk repair's copies, because their number depends on the timing of real connections.
+Until [the byte window](bug-backfill-copies-on-a-slow-link.md), a backfill of 1.1 MB in a model of the transport received 2.4 times its data with 6 validators, 4.3 times with 19 and 5.6 times with 31. No test shows a chunk repair's copies, because their number depends on the timing of real connections.
 
 **Unresolved.** With two of five peers sharing 200 kbit/s and an unlimited link to the others, a catch-up of 26 MB took 3.0 to 11.8 s (median 4.7 s), and with 0.4.0 2.3 to 4.0 s (median 3.3 s), in eight runs each.
 The machine was overloaded, and 0.4.0 took up to 18.9 s in another series, but every series favored it. The cause was not found. A starved CPU may make an honest peer the third slow one.

@@ -8,7 +8,6 @@
 
 **Fix.** Both save once no block has arrived for 2 s.
 
-**Still open.** Headers are requested in spans of 16, so up to 15 heights before the lost one stay missing: `known_issue_backfill_misses_the_heights_that_share_a_span_with_a_lost_one`.
-I designed a split of the stalled span, and did not build it: a short span without a certificate needs f + 1 peers, so one outage of a sole survivor could stall a backfill for good.
+Up to 15 heights in the span of the lost one stayed missing until [a later fix](bug-backfill-skips-the-span-of-a-lost-height.md).
 
 **Test.** `stalled_backfill_serves_the_heights_that_it_has_written`. The restoring pass got its test in 0.6.0, `stalled_restoring_pass_serves_the_heights_that_it_has_written_and_resumes_after_a_power_loss`. **Cost.** At most one more save in 2 s.

@@ -7,7 +7,9 @@ use std::{
 };
 
 use pelham_client::LedgerSource;
-use pelham_snapshot::{Download, DownloadStatus, OutgoingRequest, POLL_INTERVAL_US};
+use pelham_snapshot::{
+    Download, DownloadStatus, OutgoingRequest, POLL_INTERVAL_US, ResponseProgress,
+};
 use pelham_sync::ConnectionPool;
 use pelham_tls::Identity;
 use pelham_types::{
@@ -40,6 +42,11 @@ enum Connections {
     Client(Arc<LedgerSource>),
 }
 
+enum Event {
+    Progress(ResponseProgress),
+    Response(PeerResponse),
+}
+
 impl Transport {
     fn open_connections(&mut self) -> Connections {
         match self {
@@ -61,11 +68,13 @@ impl Connections {
         &self,
         peer: ValidatorIndex,
         request: PeerRequest,
-        extend_timeout: impl Fn(),
+        report_progress: impl Fn(usize, bool),
     ) -> PeerResponse {
         match self {
-            Self::Peer(pool) => pool.send_extensible_request(peer, &request, extend_timeout).await,
-            Self::Client(source) => source.send_request(peer, request).await,
+            Self::Peer(pool) => pool.send_extensible_request(peer, &request, report_progress).await,
+            Self::Client(source) => {
+                source.send_request(peer, request, |x| report_progress(x, false)).await
+            }
         }
     }
 }
@@ -89,18 +98,28 @@ impl DownloadDriver {
             for OutgoingRequest { id, peer, request } in download.poll_requests(read_clock_us()) {
                 let (client, sender) = (client.clone(), sender.clone());
                 self.runtime.spawn(async move {
-                    let send_event = |response| _ = sender.send((read_clock_us(), id, response));
-                    let response = client.send_request(peer, request, || send_event(None));
-                    send_event(Some(response.await));
+                    let send_event = |event| _ = sender.send((read_clock_us(), id, event));
+                    let report_progress = |received_bytes, is_extended| {
+                        send_event(Event::Progress(ResponseProgress {
+                            received_bytes,
+                            is_extended,
+                        }));
+                    };
+                    let response = client.send_request(peer, request, report_progress).await;
+                    send_event(Event::Response(response));
                 });
             }
             let timeout_us = if download.write_data()? { 0 } else { POLL_INTERVAL_US };
             publish_status(download.get_status());
             let first = responses.recv_timeout(Duration::from_micros(timeout_us));
-            for (arrived_at_us, id, response) in first.into_iter().chain(responses.try_iter()) {
-                match response {
-                    Some(response) => download.handle_response(arrived_at_us, id, response),
-                    None => download.extend_timeout(read_clock_us(), id),
+            for (arrived_at_us, id, event) in first.into_iter().chain(responses.try_iter()) {
+                match event {
+                    Event::Response(response) => {
+                        download.handle_response(arrived_at_us, id, response)
+                    }
+                    Event::Progress(progress) => {
+                        download.record_progress(arrived_at_us, id, progress)
+                    }
                 }
             }
         }

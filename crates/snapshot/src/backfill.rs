@@ -6,7 +6,9 @@ use std::sync::Arc;
 use pelham_execution::{HistoryFetcher, Store, StoreError};
 use pelham_types::peer_protocol::PeerResponse;
 
-use crate::{Download, DownloadSetup, DownloadStatus, OutgoingRequest, SpanQueue};
+use crate::{
+    Download, DownloadSetup, DownloadStatus, OutgoingRequest, ResponseProgress, SpanQueue,
+};
 
 /// After this long without a block, the written ones become readable, and the own files are tried again.
 const STALL_TIMEOUT_US: u64 = 2_000_000;
@@ -56,8 +58,8 @@ impl Download for Backfill {
         }
     }
 
-    fn extend_timeout(&mut self, now_us: u64, id: u64) {
-        self.spans.extend_timeout(now_us, id);
+    fn record_progress(&mut self, now_us: u64, id: u64, progress: ResponseProgress) {
+        self.spans.record_progress(now_us, id, progress);
     }
 
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest> {

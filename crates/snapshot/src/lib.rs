@@ -56,6 +56,15 @@ pub struct OutgoingRequest {
     pub request: PeerRequest,
 }
 
+/// How far an incomplete response is.
+#[derive(Clone, Copy, Debug)]
+pub struct ResponseProgress {
+    /// The bytes on its connection since the request.
+    pub received_bytes: usize,
+    /// Whether they are arriving over a saturated link.
+    pub is_extended: bool,
+}
+
 /// How far a download is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DownloadStatus {
@@ -74,8 +83,9 @@ pub trait Download {
     /// Verifies a response that arrived at `now_us`. A request may also get none.
     fn handle_response(&mut self, now_us: u64, id: u64, response: PeerResponse);
 
-    /// Records that the response to request `id` is arriving over a saturated link.
-    fn extend_timeout(&mut self, now_us: u64, id: u64);
+    /// Records that a part of the response to request `id` has arrived. The caller repeats this every
+    /// [`EXTENSION_INTERVAL_US`](pelham_flow::config::EXTENSION_INTERVAL_US) until the rest has.
+    fn record_progress(&mut self, now_us: u64, id: u64, progress: ResponseProgress);
 
     /// Returns the requests that are due.
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest>;

@@ -12,7 +12,7 @@ use pelham_types::{
 };
 
 use crate::{
-    Download, DownloadSetup, DownloadStatus, OutgoingRequest,
+    Download, DownloadSetup, DownloadStatus, OutgoingRequest, ResponseProgress,
     head::{Candidate, HeadSelection},
     id_links::IdLinks,
     requests::{Requests, Verdict},
@@ -200,8 +200,8 @@ impl Download for SnapshotDownload {
         }
     }
 
-    fn extend_timeout(&mut self, now_us: u64, id: u64) {
-        self.requests.extend_timeout(now_us, id);
+    fn record_progress(&mut self, now_us: u64, id: u64, progress: ResponseProgress) {
+        self.requests.record_progress(now_us, id, progress);
     }
 
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest> {
@@ -221,6 +221,7 @@ impl Download for SnapshotDownload {
                     Subject::Head(index),
                     excluded,
                     request,
+                    0,
                 );
             }),
             // Only this peer has the parts, so a repeat would compete with its response.
@@ -240,12 +241,20 @@ impl Download for SnapshotDownload {
                     parts_subject,
                     excluded,
                     request,
+                    0,
                 );
             }
             Stage::Loading(_, links) => links.iter_missing_pieces().for_each(|indexes| {
+                let expected_bytes = (indexes.end - indexes.start) as usize * IdChain::LINK_BYTES;
                 let (subject, request) =
                     (Subject::Links(indexes.clone()), PeerRequest::IdLinks(indexes));
-                self.requests.start_request(now_us, subject, MemberSet::default(), request);
+                self.requests.start_request(
+                    now_us,
+                    subject,
+                    MemberSet::default(),
+                    request,
+                    expected_bytes,
+                );
             }),
             Stage::Finished => {}
         }

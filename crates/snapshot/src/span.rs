@@ -19,8 +19,20 @@ use crate::{DownloadSetup, requests::Verdict};
 const MAX_HEADERS_PER_CERTIFICATE: usize = 4;
 /// The largest factor by which a short response counts as slower.
 const MAX_SHORTFALL_FACTOR: usize = 32;
+/// The usual sizes of a header with its certificate, of an empty block, and of an entry's part of a batch.
+const HEADER_BYTES: usize = 200;
+const BLOCK_BYTES: usize = 512;
+const ENTRY_BYTES: usize = 80;
+
+/// The next missing data of a span. Requests for it may differ in how much more they name.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Subject {
+    Headers(Range<Height>),
+    Bodies { height: Height, skipped_count: u16 },
+}
 
 /// The verified and unwritten part of a span.
+#[derive(Default)]
 pub struct Span {
     pub heights: Range<Height>,
     /// The peers whose headers had too few certificates.
@@ -28,6 +40,11 @@ pub struct Span {
     /// The size of the batches in `blocks`.
     pub buffered_bytes: usize,
     has_headers: bool,
+    /// The responses without useful data since the last one with any.
+    refusal_count: usize,
+    /// Whether its requests have kept failing. Then one peer's headers suffice, and each request for
+    /// bodies names one height.
+    is_stalled: bool,
     /// The headers of the heights after `blocks`.
     headers: VecDeque<(Header, Option<Certificate>)>,
     /// Only the last may lack batches.
@@ -36,20 +53,64 @@ pub struct Span {
 
 impl Span {
     pub fn new(heights: Range<Height>) -> Self {
-        let (excluded_peers, headers, blocks) = Default::default();
-        Self { heights, excluded_peers, buffered_bytes: 0, has_headers: false, headers, blocks }
+        Self { heights, ..Self::default() }
     }
 
-    /// Returns the request for the next missing data, if there is any.
-    pub fn build_request(&self) -> Option<PeerRequest> {
+    /// Returns the next missing data, if there is any.
+    pub fn get_subject(&self) -> Option<Subject> {
         if !self.has_headers {
-            return Some(PeerRequest::Headers(self.heights.clone()));
+            return Some(Subject::Headers(self.heights.clone()));
         }
-        let (height, skipped_count) = match self.blocks.back().filter(|block| !is_complete(block)) {
+        let (height, skipped_count) = match self.get_incomplete_block() {
             Some(block) => (block.header.height, block.batches.len() as u16),
             None => (self.headers.front()?.0.height, 0),
         };
-        Some(PeerRequest::Bodies { heights: height..self.heights.end, skipped_count })
+        Some(Subject::Bodies { height, skipped_count })
+    }
+
+    fn get_incomplete_block(&self) -> Option<&BackfillBlock> {
+        self.blocks.back().filter(|block| !is_complete(block))
+    }
+
+    /// Returns the request for `subject` and its response's expected size. That is at most `max_bytes`,
+    /// or the size of one block.
+    pub fn build_request(&self, subject: &Subject, max_bytes: usize) -> (PeerRequest, usize) {
+        let (height, skipped_count) = match *subject {
+            Subject::Headers(ref heights) => {
+                let expected_bytes = (heights.end - heights.start) as usize * HEADER_BYTES;
+                return (PeerRequest::Headers(heights.clone()), expected_bytes);
+            }
+            Subject::Bodies { height, skipped_count } => (height, skipped_count),
+        };
+        let first_header = self.get_incomplete_block().map(|block| &block.header);
+        let (mut heights, mut expected_bytes) = (height..height, 0);
+        for header in first_header.into_iter().chain(self.headers.iter().map(|x| &x.0)) {
+            let block_bytes = BLOCK_BYTES + ENTRY_BYTES * header.entry_count as usize;
+            if !heights.is_empty() && (self.is_stalled || expected_bytes + block_bytes > max_bytes)
+            {
+                break;
+            }
+            (heights.end, expected_bytes) = (header.height + 1, expected_bytes + block_bytes);
+        }
+        (PeerRequest::Bodies { heights, skipped_count }, expected_bytes.min(MAX_RESPONSE_BYTES))
+    }
+
+    /// Counts a response. After as many useless ones in a row as there are peers, a height may be lost,
+    /// so later requests name fewer. Returns a span with the heights that this one no longer has.
+    pub fn count_response(&mut self, setup: &DownloadSetup, is_useful: bool) -> Option<Self> {
+        self.refusal_count = if is_useful { 0 } else { self.refusal_count + 1 };
+        if self.refusal_count < setup.iter_peers().count() {
+            return None;
+        }
+        (self.refusal_count, self.is_stalled) = (0, true);
+        let Range { start, end } = self.heights;
+        if self.has_headers || !self.headers.is_empty() {
+            (self.has_headers, self.excluded_peers) = (true, MemberSet::default());
+        } else if end - start > 1 {
+            self.heights.end = start.midpoint(end);
+            return Some(Self { is_stalled: true, ..Self::new(self.heights.end..end) });
+        }
+        None
     }
 
     pub fn add_headers(
@@ -76,7 +137,8 @@ impl Span {
         let certificate_count = headers.iter().filter_map(|(_, certificate)| *certificate).count();
         self.headers = headers.into();
         self.excluded_peers.insert(peer);
-        if certificate_count * MAX_HEADERS_PER_CERTIFICATE >= header_count
+        if self.is_stalled
+            || certificate_count * MAX_HEADERS_PER_CERTIFICATE >= header_count
             || self.excluded_peers.len() >= setup.network.bounds.get_weak_quorum()
         {
             (self.has_headers, self.excluded_peers) = (true, MemberSet::default());
@@ -84,21 +146,24 @@ impl Span {
         Verdict::Useful(1)
     }
 
-    /// Adds the response to [`Self::build_request`], up to its first false item.
+    /// Adds the response to [`Self::build_request`], which had `expected_bytes`, up to its first false item.
     pub fn add_bodies(
         &mut self,
         setup: &DownloadSetup,
         bodies: Vec<(Arc<FullBlock>, Vec<Arc<Batch>>)>,
+        expected_bytes: usize,
     ) -> Verdict {
-        let (request, initial_bytes) = (self.build_request(), self.buffered_bytes);
+        let (subject, initial_bytes, block_count) =
+            (self.get_subject(), self.buffered_bytes, bodies.len());
         let mut bodies = bodies.into_iter();
         if bodies.try_for_each(|(block, batches)| self.add_body(setup, block, batches)).is_none() {
             return Verdict::False;
         }
-        let shortfall_factor = MAX_RESPONSE_BYTES / (self.buffered_bytes - initial_bytes + 1);
-        match self.build_request() {
+        let received_bytes = self.buffered_bytes - initial_bytes + BLOCK_BYTES * block_count;
+        let shortfall_factor = expected_bytes / (received_bytes + 1);
+        match self.get_subject() {
             None => Verdict::Useful(1),
-            next_request if next_request == request => Verdict::Empty,
+            next_subject if next_subject == subject => Verdict::Empty,
             _ => Verdict::Useful(shortfall_factor.clamp(1, MAX_SHORTFALL_FACTOR) as u64),
         }
     }

@@ -3,15 +3,12 @@
 use std::collections::VecDeque;
 
 use pelham_execution::BackfillBlock;
-use pelham_types::{
-    Height, MemberSet,
-    peer_protocol::{PeerRequest, PeerResponse},
-};
+use pelham_types::{Height, MemberSet, peer_protocol::PeerResponse};
 
 use crate::{
-    DownloadSetup, OutgoingRequest,
+    DownloadSetup, OutgoingRequest, ResponseProgress,
     requests::{Requests, Verdict},
-    span::Span,
+    span::{Span, Subject},
 };
 
 const SPAN_HEIGHT_COUNT: u64 = 16;
@@ -26,7 +23,7 @@ pub struct SpanQueue {
     spans: VecDeque<Span>,
     /// The height after the last span.
     next_height: Height,
-    requests: Requests<PeerRequest>,
+    requests: Requests<Subject>,
 }
 
 impl SpanQueue {
@@ -51,25 +48,32 @@ impl SpanQueue {
     /// `response` was useful.
     pub fn handle_response(&mut self, now_us: u64, id: u64, response: PeerResponse) -> bool {
         let Some(request) = self.requests.take_request(id) else { return false };
-        let is_waiting = |span: &&mut Span| span.build_request().as_ref() == Some(&request.subject);
-        let Some(span) = self.spans.iter_mut().find(is_waiting) else { return false };
+        let is_waiting = |span: &Span| span.get_subject().as_ref() == Some(&request.subject);
+        let Some(index) = self.spans.iter().position(is_waiting) else { return false };
+        let span = &mut self.spans[index];
         let verdict = match (&request.subject, response) {
-            (PeerRequest::Headers(_), PeerResponse::Headers(headers)) => {
+            (Subject::Headers(_), PeerResponse::Headers(headers)) => {
                 span.add_headers(&self.setup, request.peer, headers)
             }
-            (PeerRequest::Bodies { .. }, PeerResponse::Bodies(bodies)) => {
-                span.add_bodies(&self.setup, bodies)
+            (Subject::Bodies { .. }, PeerResponse::Bodies(bodies)) => {
+                span.add_bodies(&self.setup, bodies, request.expected_bytes)
             }
             _ => Verdict::Empty,
         };
         let is_useful = matches!(verdict, Verdict::Useful(_));
+        // Only the first span blocks the others, so an outage splits no more than that.
+        if index == 0
+            && let Some(later_span) = span.count_response(&self.setup, is_useful)
+        {
+            self.spans.insert(1, later_span);
+        }
         self.requests.record_verdict(now_us, &request, verdict);
         is_useful
     }
 
-    /// See [`Download::extend_timeout`](crate::Download::extend_timeout).
-    pub fn extend_timeout(&mut self, now_us: u64, id: u64) {
-        self.requests.extend_timeout(now_us, id);
+    /// See [`Download::record_progress`](crate::Download::record_progress).
+    pub fn record_progress(&mut self, now_us: u64, id: u64, progress: ResponseProgress) {
+        self.requests.record_progress(now_us, id, progress);
     }
 
     /// Returns the requests that are due for the heights below `end_height`, which are certified.
@@ -82,9 +86,17 @@ impl SpanQueue {
         }
         let buffered_bytes: usize = self.spans.iter().map(|span| span.buffered_bytes).sum();
         let span_count = if buffered_bytes < MAX_BUFFERED_BYTES { MAX_SPAN_COUNT } else { 1 };
+        let max_bytes = self.requests.get_max_response_bytes();
         for span in self.spans.iter().take(span_count) {
-            if let Some(request) = span.build_request() {
-                self.requests.start_request(now_us, request.clone(), span.excluded_peers, request);
+            if let Some(subject) = span.get_subject() {
+                let (request, expected_bytes) = span.build_request(&subject, max_bytes);
+                self.requests.start_request(
+                    now_us,
+                    subject,
+                    span.excluded_peers,
+                    request,
+                    expected_bytes,
+                );
             }
         }
         std::mem::take(&mut self.requests.outgoing)

@@ -12,7 +12,8 @@ use pelham_faultfs::MemoryFileSystem;
 use pelham_flow::SaturationDetector;
 use pelham_ledger::LedgerBuilder;
 use pelham_snapshot::{
-    Backfill, Download, DownloadSetup, OutgoingRequest, POLL_INTERVAL_US, SnapshotDownload,
+    Backfill, Download, DownloadSetup, OutgoingRequest, POLL_INTERVAL_US, ResponseProgress,
+    SnapshotDownload,
 };
 use pelham_storage::{Access, FileSystem, StorageError};
 use pelham_types::{
@@ -381,7 +382,8 @@ fn backfill_accepts_late_responses_and_repeats_no_request_with_an_extended_timeo
             request_count += 1;
         }
         for (_, sent) in pending.iter().filter(|x| x.0 + 1_000_000 <= now_us) {
-            backfill.extend_timeout(now_us, sent.id);
+            let progress = ResponseProgress { received_bytes: 1, is_extended: true };
+            backfill.record_progress(now_us, sent.id, progress);
         }
         pending.extend(backfill.poll_requests(now_us).into_iter().map(|sent| (now_us, sent)));
         while backfill.write_data().unwrap() {}
@@ -428,9 +430,30 @@ fn stalled_backfill_serves_the_heights_that_it_has_written() {
 }
 
 #[test]
-#[should_panic(expected = "heights are missing")]
-fn known_issue_backfill_misses_the_heights_that_share_a_span_with_a_lost_one() {
-    check_stalled_backfill(21);
+fn backfill_gets_the_heights_that_share_a_span_with_a_lost_one() {
+    (17..32).step_by(2).for_each(check_stalled_backfill);
+}
+
+#[test]
+fn backfill_gets_the_bodies_that_share_a_request_with_a_lost_one() {
+    const LOST_HEIGHT: Height = 22;
+    let (fixture, disk) = (Fixture::new(40), MemoryFileSystem::new(1));
+    fixture.load_snapshot(&disk).unwrap();
+    let store = open_validator(&disk, &fixture.chain).unwrap().store;
+    let mut backfill = Backfill::start(fixture.setup.clone(), &store).unwrap().unwrap();
+    for now_us in (0..60_000_000).step_by(POLL_INTERVAL_US as usize) {
+        for OutgoingRequest { id, request, .. } in backfill.poll_requests(now_us) {
+            let response = match &request {
+                PeerRequest::Bodies { heights, .. } if heights.contains(&LOST_HEIGHT) => {
+                    PeerResponse::Unavailable
+                }
+                _ => fixture.source.store.handle_peer_request(&request),
+            };
+            backfill.handle_response(now_us, id, response);
+        }
+        while backfill.write_data().unwrap() {}
+    }
+    assert_eq!(store.get_missing_heights(), LOST_HEIGHT..41);
 }
 
 #[test]
@@ -542,11 +565,22 @@ fn the_highest_snapshot_is_loaded_although_its_peer_is_asked_last_and_all_answer
     assert_eq!(open_validator(&disk, &fixture.chain).unwrap().store.get_executed_height(), 4);
 }
 
+fn build_fixture_with_large_blocks(validator_count: usize, block_count: usize) -> Fixture {
+    let mut chain = TestChain::new(validator_count, 1);
+    // The scenarios are sized for 65 bytes an instruction. Version 4 omits an empty payload's hash.
+    chain.block_version = BlockVersion::V3;
+    for _ in 0..block_count {
+        let bundles = (0..4).map(|_| chain.generate_bundle(AccountId(1), 256, 0)).collect();
+        chain.add_block(vec![bundles]);
+    }
+    Fixture::from_chain(chain)
+}
+
 /// What a backfill has received over a simulated link.
 #[derive(Debug, Default)]
 struct LinkTotals {
     received_bytes: usize,
-    /// The size of one honest response to each distinct request.
+    /// The size of all blocks with their batches.
     distinct_bytes: usize,
     /// The most bytes of one junk response that arrived before an honest peer got its request.
     max_blocking_junk_bytes: usize,
@@ -567,64 +601,83 @@ fn simulate_slow_backfill(
         sent: OutgoingRequest,
         /// `None` for junk.
         response: Option<PeerResponse>,
+        received_bytes: usize,
         remaining_bytes: usize,
         deadline_us: u64,
     }
 
-    let mut chain = TestChain::new(validator_count, 1);
-    // The scenarios are sized for 65 bytes an instruction. Version 4 omits an empty payload's hash.
-    chain.block_version = BlockVersion::V3;
-    for _ in 0..block_count {
-        let bundles = (0..4).map(|_| chain.generate_bundle(AccountId(1), 256, 0)).collect();
-        chain.add_block(vec![bundles]);
-    }
-    let (fixture, disk) = (Fixture::from_chain(chain), MemoryFileSystem::new(1));
+    let fixture = build_fixture_with_large_blocks(validator_count, block_count);
+    let disk = MemoryFileSystem::new(1);
     fixture.load_snapshot(&disk).unwrap();
     let store = open_validator(&disk, &fixture.chain).unwrap().store;
     let mut backfill = Backfill::start(fixture.setup.clone(), &store).unwrap().unwrap();
     let min_slow_peer_count = fixture.chain.network.bounds.get_unimpaired_quorum();
     let mut detector = SaturationDetector::new(min_slow_peer_count, REQUEST_TIMEOUT_US);
-    let (mut totals, mut honest_requests) = (LinkTotals::default(), Vec::new());
+    let count_body_bytes = |height| {
+        let request = PeerRequest::Bodies { heights: height..height + 1, skipped_count: 0 };
+        wire::to_bytes(&fixture.source.store.handle_peer_request(&request)).len()
+    };
+    let get_position = |request: &PeerRequest| match request {
+        PeerRequest::Bodies { heights, skipped_count } => Some((heights.start, *skipped_count)),
+        _ => None,
+    };
+    let distinct_bytes = (1..=block_count as Height).map(count_body_bytes).sum();
+    let mut totals = LinkTotals { distinct_bytes, ..LinkTotals::default() };
+    let mut honest_positions = Vec::new();
     let mut responses = Vec::new();
     for now_us in (0..120_000_000).step_by(STEP_US) {
         for sent in backfill.poll_requests(now_us) {
             let response = Some(fixture.source.store.handle_peer_request(&sent.request))
                 .filter(|x| Some(sent.peer) != junk_peer || !matches!(x, PeerResponse::Bodies(_)));
             let remaining_bytes = response.as_ref().map_or(JUNK_BYTES, |x| wire::to_bytes(x).len());
-            if response.is_some() && !honest_requests.contains(&sent.request) {
-                honest_requests.push(sent.request.clone());
-                totals.distinct_bytes += remaining_bytes;
+            if response.is_some() {
+                honest_positions.push(get_position(&sent.request));
             }
             let deadline_us = now_us + REQUEST_TIMEOUT_US;
-            responses.push(PendingResponse { sent, response, remaining_bytes, deadline_us });
+            responses.push(PendingResponse {
+                sent,
+                response,
+                received_bytes: 0,
+                remaining_bytes,
+                deadline_us,
+            });
         }
         let share_bytes = STEP_BYTES / responses.len().max(1);
-        responses.retain_mut(|PendingResponse { sent, response, remaining_bytes, deadline_us }| {
-            let byte_count = share_bytes.min(*remaining_bytes);
-            *remaining_bytes -= byte_count;
-            totals.received_bytes += byte_count;
-            detector.record_bytes(now_us, (sent.id, sent.peer), byte_count, *remaining_bytes > 0);
-            let progress = detector.get_connection_progress(sent.id);
-            *deadline_us = (*deadline_us).max(progress.extended_until_us + REQUEST_TIMEOUT_US);
-            if *remaining_bytes > 0 && now_us < *deadline_us {
-                if progress.is_extended(now_us) {
-                    backfill.extend_timeout(now_us, sent.id);
+        responses.retain_mut(
+            |PendingResponse { sent, response, received_bytes, remaining_bytes, deadline_us }| {
+                let byte_count = share_bytes.min(*remaining_bytes);
+                *remaining_bytes -= byte_count;
+                *received_bytes += byte_count;
+                totals.received_bytes += byte_count;
+                detector.record_bytes(
+                    now_us,
+                    (sent.id, sent.peer),
+                    byte_count,
+                    *remaining_bytes > 0,
+                );
+                let progress = detector.get_connection_progress(sent.id);
+                *deadline_us = (*deadline_us).max(progress.extended_until_us + REQUEST_TIMEOUT_US);
+                if *remaining_bytes > 0 && now_us < *deadline_us {
+                    let is_extended = progress.is_extended(now_us);
+                    let progress =
+                        ResponseProgress { received_bytes: *received_bytes, is_extended };
+                    backfill.record_progress(now_us, sent.id, progress);
+                    return true;
                 }
-                return true;
-            }
-            if response.is_none() && !honest_requests.contains(&sent.request) {
-                totals.max_blocking_junk_bytes =
-                    totals.max_blocking_junk_bytes.max(JUNK_BYTES - *remaining_bytes);
-            }
-            detector.close_connection(sent.id);
-            let response = response.take().filter(|_| *remaining_bytes == 0);
-            backfill.handle_response(
-                now_us,
-                sent.id,
-                response.unwrap_or(PeerResponse::Unavailable),
-            );
-            false
-        });
+                if response.is_none() && !honest_positions.contains(&get_position(&sent.request)) {
+                    totals.max_blocking_junk_bytes =
+                        totals.max_blocking_junk_bytes.max(JUNK_BYTES - *remaining_bytes);
+                }
+                detector.close_connection(sent.id);
+                let response = response.take().filter(|_| *remaining_bytes == 0);
+                backfill.handle_response(
+                    now_us,
+                    sent.id,
+                    response.unwrap_or(PeerResponse::Unavailable),
+                );
+                false
+            },
+        );
         while backfill.write_data().unwrap() {}
         if backfill.get_status().is_finished {
             return totals;
@@ -633,26 +686,39 @@ fn simulate_slow_backfill(
     panic!("the backfill is stuck at {:?}", backfill.get_status());
 }
 
-/// See `journal/slow-link-catch-up.md`.
 #[test]
-#[should_panic(expected = "the backfill received over three times its data")]
-fn known_issue_backfill_over_a_slow_link_downloads_several_copies() {
-    let totals = simulate_slow_backfill(19, 16, None);
-    assert!(
-        totals.received_bytes <= 3 * totals.distinct_bytes,
-        "the backfill received over three times its data: {totals:?}"
-    );
+fn backfill_over_a_slow_link_downloads_few_copies() {
+    for (validator_count, block_count) in [(6, 16), (19, 16), (31, 16), (31, 160)] {
+        let totals = simulate_slow_backfill(validator_count, block_count, None);
+        assert!(10 * totals.received_bytes <= 11 * totals.distinct_bytes, "{totals:?}");
+    }
 }
 
-/// See `journal/junk-extends-withheld-request.md`.
 #[test]
-#[should_panic(expected = "a request waited for 4 MiB of junk")]
-fn known_issue_junk_delays_a_backfill_request_on_a_slow_link() {
-    let totals = simulate_slow_backfill(6, 80, Some(FIRST_PEER));
-    assert!(
-        totals.max_blocking_junk_bytes < JUNK_BYTES,
-        "a request waited for 4 MiB of junk: {totals:?}"
-    );
+fn junk_delays_a_backfill_request_on_a_slow_link_only_briefly() {
+    for junk_peer in (1..6).map(ValidatorIndex) {
+        let totals = simulate_slow_backfill(6, 80, Some(junk_peer));
+        assert!(totals.max_blocking_junk_bytes < JUNK_BYTES / 4, "{totals:?}");
+    }
+}
+
+/// Each response starts after 400 ms, as from an archive, and then arrives at once.
+#[test]
+fn slow_peers_behind_a_fast_link_do_not_shrink_a_backfills_requests() {
+    let (fixture, disk) = (build_fixture_with_large_blocks(6, 320), MemoryFileSystem::new(1));
+    fixture.load_snapshot(&disk).unwrap();
+    let store = open_validator(&disk, &fixture.chain).unwrap().store;
+    let mut backfill = Backfill::start(fixture.setup.clone(), &store).unwrap().unwrap();
+    let mut pending = Vec::<(u64, OutgoingRequest)>::new();
+    for now_us in (0..15_000_000).step_by(POLL_INTERVAL_US as usize) {
+        for (_, sent) in pending.extract_if(.., |x| x.0 + 400_000 <= now_us) {
+            let response = fixture.source.store.handle_peer_request(&sent.request);
+            backfill.handle_response(now_us, sent.id, response);
+        }
+        pending.extend(backfill.poll_requests(now_us).into_iter().map(|sent| (now_us, sent)));
+        while backfill.write_data().unwrap() {}
+    }
+    assert!(backfill.get_status().is_finished, "{:?}", backfill.get_status());
 }
 
 #[test]

@@ -80,12 +80,27 @@ impl Downlink {
         response: impl Future<Output = PeerResponse>,
         extend_timeout: impl Fn(),
     ) -> PeerResponse {
+        let report_progress = |_, is_extended: bool| _ = is_extended.then(&extend_timeout);
+        self.report_progress(meter, response, report_progress).await
+    }
+
+    /// Awaits `response`. Once its connection has delivered bytes or is extended, it periodically calls
+    /// `report_progress` with their number, and with whether it [is extended](Self::is_extended).
+    pub async fn report_progress(
+        &self,
+        meter: &RequestMeter,
+        response: impl Future<Output = PeerResponse>,
+        report_progress: impl Fn(usize, bool),
+    ) -> PeerResponse {
         let mut response = pin!(response);
         loop {
-            match timeout(POLL_INTERVAL, &mut response).await {
-                Ok(response) => return response,
-                Err(_) if self.is_extended(meter) => extend_timeout(),
-                Err(_) => {}
+            if let Ok(response) = timeout(POLL_INTERVAL, &mut response).await {
+                return response;
+            }
+            let (received_bytes, is_extended) =
+                (meter.received_bytes.load(Relaxed), self.is_extended(meter));
+            if received_bytes > 0 || is_extended {
+                report_progress(received_bytes, is_extended);
             }
         }
     }

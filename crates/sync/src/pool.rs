@@ -56,16 +56,17 @@ impl ConnectionPool {
         !self.peers[usize::from(peer)].lock().idle_streams.is_empty()
     }
 
-    /// Like [`SyncService::send_extensible_request`](crate::SyncService::send_extensible_request).
+    /// Like [`Self::send_request`]. While the response is arriving, it periodically calls `report_progress`
+    /// with the bytes so far, and with whether a saturated link extends the timeout.
     pub async fn send_extensible_request(
         &self,
         peer: ValidatorIndex,
         request: &PeerRequest,
-        extend_timeout: impl Fn(),
+        report_progress: impl Fn(usize, bool),
     ) -> PeerResponse {
         let meter = Arc::default();
         let response = self.send_metered_request(peer, request, &meter);
-        self.dialer.downlink.report_extensions(&meter, response, extend_timeout).await
+        self.dialer.downlink.report_progress(&meter, response, report_progress).await
     }
 
     /// Returns the unverified response of `peer`, or `Unavailable` after a failure or a timeout.

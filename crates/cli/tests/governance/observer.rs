@@ -304,7 +304,7 @@ fn member_key_gets_no_chunk_and_no_directory_of_a_validator() {
         let source =
             LedgerSource::new(credentials.network, credentials.key, ClientOptions::default());
         let source = source.unwrap();
-        let send_request = |request| source.send_request(ValidatorIndex(0), request);
+        let send_request = |request| source.send_request(ValidatorIndex(0), request, |_| ());
         assert!(matches!(send_request(PeerRequest::Headers(1..2)).await, PeerResponse::Headers(_)));
         // A peer gets an empty list for each of these.
         for request in [PeerRequest::Chunks(Vec::new()), PeerRequest::Slices(Vec::new())] {

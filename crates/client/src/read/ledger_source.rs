@@ -1,16 +1,19 @@
 //! The connections over which an observer downloads the ledger.
 
 use std::{
+    pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
+use pelham_flow::config::EXTENSION_INTERVAL_US;
 use pelham_types::{
     CertifiedConfiguration, ClientKeys, Epoch, Height, Network, OPERATOR, ProofError,
     ValidatorIndex,
     client_protocol::{ClientRequest, ServerMessage},
     peer_protocol::{MAX_SNAPSHOT_HEAD_BYTES, PeerRequest, PeerResponse},
 };
+use tokio::time::timeout;
 
 use super::Reader;
 use crate::{ClientOptions, KeyError, ReadError, endpoint::Endpoint};
@@ -71,16 +74,28 @@ impl LedgerSource {
         fetch.next_answer(1, verify).await.map(drop)
     }
 
-    /// Returns the unverified response of `validator`, or `Unavailable` after any failure.
+    /// Returns the unverified response of `validator`, or `Unavailable` after any failure. While a
+    /// message of `validator` is arriving, it periodically calls `report_progress` with the bytes since the request.
     pub async fn send_request(
         &self,
         validator: ValidatorIndex,
         request: PeerRequest,
+        report_progress: impl Fn(usize),
     ) -> PeerResponse {
         let request = ClientRequest::Ledger(request.into());
-        match self.0.connections.send_request(validator, request).await {
-            Ok(ServerMessage::Ledger(response)) => *response,
-            _ => PeerResponse::Unavailable,
+        let connections = &self.0.connections;
+        let earlier_bytes = connections.count_received_bytes(validator);
+        let mut response = pin!(connections.send_request(validator, request));
+        loop {
+            match timeout(Duration::from_micros(EXTENSION_INTERVAL_US), &mut response).await {
+                Ok(Ok(ServerMessage::Ledger(response))) => return *response,
+                Ok(_) => return PeerResponse::Unavailable,
+                Err(_) if connections.is_receiving(validator) => {
+                    let total_bytes = connections.count_received_bytes(validator);
+                    report_progress(total_bytes.saturating_sub(earlier_bytes) as usize);
+                }
+                Err(_) => {}
+            }
         }
     }
 

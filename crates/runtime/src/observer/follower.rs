@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pelham_crypto::signature::verify_batch;
 use pelham_execution::{BackfillBlock, BatchWriter, ExecutionTask, Store, StoreError};
-use pelham_snapshot::{Download, DownloadStatus, OutgoingRequest, SpanQueue};
+use pelham_snapshot::{Download, DownloadStatus, OutgoingRequest, ResponseProgress, SpanQueue};
 use pelham_storage::Log;
 use pelham_types::{CertifiedHeader, Height, Network, peer_protocol::PeerResponse};
 
@@ -123,8 +123,8 @@ impl Download for EpochDownload<'_, '_> {
         self.spans.handle_response(now_us, id, response);
     }
 
-    fn extend_timeout(&mut self, now_us: u64, id: u64) {
-        self.spans.extend_timeout(now_us, id);
+    fn record_progress(&mut self, now_us: u64, id: u64, progress: ResponseProgress) {
+        self.spans.record_progress(now_us, id, progress);
     }
 
     fn poll_requests(&mut self, now_us: u64) -> Vec<OutgoingRequest> {

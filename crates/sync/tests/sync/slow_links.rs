@@ -118,8 +118,8 @@ async fn saturated_link_extends_the_timeouts_of_pooled_requests() {
         let (peer, is_extended) = (ValidatorIndex::from_position(index), AtomicBool::new(false));
         let expected = cluster.nodes[index].store.handle_peer_request(&request);
         assert!(wire::to_bytes(&expected).len() >= BUNDLE_BYTES / 2);
-        let response =
-            pool.send_extensible_request(peer, &request, || is_extended.store(true, SeqCst));
+        let response = pool
+            .send_extensible_request(peer, &request, |_, x| _ = is_extended.fetch_or(x, SeqCst));
         assert!(response.await == expected, "the response of peer {index} was discarded");
         assert!(is_extended.load(SeqCst));
     };
@@ -134,7 +134,7 @@ async fn other_connections_of_a_peer_do_not_extend_a_request_that_it_withholds()
     let request = PeerRequest::Chunks(vec![BundleAddress { height: 1, batch, bundle_index: 0 }]);
     let pool = ConnectionPool::new(network, create_identity(&chain, OWN_INDEX), None);
     let withheld_request = async {
-        let extend_timeout = || panic!("the timeout of the withheld request was extended");
+        let extend_timeout = |_, _| panic!("the timeout of the withheld request was extended");
         pool.send_extensible_request(ValidatorIndex(1), &PeerRequest::SnapshotHead, extend_timeout)
             .await;
         std::future::pending().await
@@ -142,7 +142,9 @@ async fn other_connections_of_a_peer_do_not_extend_a_request_that_it_withholds()
     let are_extended: [AtomicBool; 6] = Default::default();
     let send_request = |index: usize| {
         let (peer, is_extended) = (ValidatorIndex::from_position(index), &are_extended[index]);
-        pool.send_extensible_request(peer, &request, move || is_extended.store(true, SeqCst))
+        pool.send_extensible_request(peer, &request, move |_, x| {
+            _ = is_extended.fetch_or(x, SeqCst)
+        })
     };
     tokio::select! {
         biased;
@@ -160,7 +162,8 @@ async fn trickling_peers_extend_no_timeout_of_pooled_requests() {
     let request = PeerRequest::Chunks(vec![BundleAddress { height: 1, batch, bundle_index: 0 }]);
     let pool = ConnectionPool::new(network, create_identity(&chain, OWN_INDEX), None);
     let send_request = |index| {
-        let extend_timeout = move || panic!("peer {index} extended its timeout");
+        let extend_timeout =
+            move |_, is_extended: bool| assert!(!is_extended, "peer {index} extended its timeout");
         Box::pin(pool.send_extensible_request(ValidatorIndex(index), &request, extend_timeout))
     };
     let (_, position, _) = futures_util::future::select_all([1, 2, 1, 2].map(send_request)).await;
