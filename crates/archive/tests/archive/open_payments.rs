@@ -84,6 +84,21 @@ impl Fixture {
         Self { disk, backend, process }
     }
 
+    fn from_snapshot(height: Height) -> Self {
+        let mut source = Self::new();
+        source.execute_to(height, true);
+        let (disk, backend) = (MemoryFileSystem::new(2), Arc::new(MemoryBackend::default()));
+        let owner = ArchiveOwner { network_id: CHAIN.network.id, index: OWN_INDEX };
+        let file_system =
+            ArchivedFileSystem::open(disk.clone(), Some(backend.clone()), owner).unwrap();
+        let config =
+            StoreConfig { segment_bytes: Some(SEGMENT_BYTES), ..StoreConfig::with_small_limits() };
+        let store = &source.process.validator.store;
+        install_snapshot(&CHAIN, store, file_system, OWN_INDEX, config).unwrap();
+        let process = Process::open(&disk, backend.clone()).unwrap();
+        Self { disk, backend, process }
+    }
+
     fn execute_to(&mut self, height: Height, has_chunks: bool) {
         let validator = &mut self.process.validator;
         for next in validator.store.get_executed_height() + 1..=height {
@@ -240,17 +255,7 @@ fn payments_of_segments_that_have_left_a_full_disk_are_copied_from_the_archive()
 
 #[test]
 fn validator_that_has_loaded_a_snapshot_retains_backfilled_payments_and_repaired_chunks() {
-    let mut source = Fixture::new();
-    source.execute_to(1500, true);
-    let (disk, backend) = (MemoryFileSystem::new(2), Arc::new(MemoryBackend::default()));
-    let owner = ArchiveOwner { network_id: CHAIN.network.id, index: OWN_INDEX };
-    let file_system = ArchivedFileSystem::open(disk.clone(), Some(backend.clone()), owner).unwrap();
-    let config =
-        StoreConfig { segment_bytes: Some(SEGMENT_BYTES), ..StoreConfig::with_small_limits() };
-    let store = &source.process.validator.store;
-    install_snapshot(&CHAIN, store, file_system, OWN_INDEX, config).unwrap();
-    let process = Process::open(&disk, backend.clone()).unwrap();
-    let mut fixture = Fixture { disk, backend, process };
+    let mut fixture = Fixture::from_snapshot(1500);
     fixture.execute_to(1600, true);
     fixture.process.move_segments().unwrap();
     let store = fixture.process.validator.store.clone();
@@ -284,4 +289,25 @@ fn damaged_copies_give_no_wrong_answer_and_are_made_again() {
     fixture.process.move_segments().unwrap();
     assert_eq!(fixture.list_dependent_heights(1500), NO_HEIGHTS);
     assert!(!fixture.process.validator.store.damage.has_heights());
+}
+
+/// The payment has ended before its first entry moves, and its completion is still local.
+#[test]
+#[should_panic(expected = "a stream behind the completion needs the archive")]
+fn known_issue_payment_that_has_ended_before_its_move_gets_no_copy() {
+    let mut fixture = Fixture::new();
+    fixture.execute_to(CANCELLATION_HEIGHT + 10, true);
+    fixture.process.move_segments().unwrap();
+    let heights = fixture.list_dependent_heights(1000);
+    assert!(heights.is_empty(), "a stream behind the completion needs the archive");
+}
+
+/// A cancellation or an answer needs that receipt. See `journal/bug-lost-first-entry-stops-stream.md`.
+#[test]
+#[should_panic(expected = "a snapshot does not prove its open payments")]
+fn known_issue_open_payment_of_a_lost_height_has_no_receipt() {
+    let fixture = Fixture::from_snapshot(100);
+    let id = CHAIN.get_block(OPENING_INTERVAL).entries[OPEN_POSITIONS[0] as usize].instruction.id;
+    let receipt = fixture.process.validator.store.get_receipt(DEBTOR, id);
+    assert!(receipt.is_ok(), "a snapshot does not prove its open payments");
 }
