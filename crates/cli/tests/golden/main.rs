@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure should fail the test")]
 
+mod archive_outage;
 #[allow(dead_code, reason = "this program uses a part of the module")]
 #[path = "../connector/process.rs"]
 mod connector_process;
