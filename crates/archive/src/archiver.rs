@@ -127,12 +127,17 @@ fn measure_selected_files(
     Ok(sizes)
 }
 
+/// The copies of open payments may take this much under any `max_hot_bytes`.
+const MIN_RETAINED_LIMIT_BYTES: u64 = 1 << 20;
+
 /// The single mover of a data directory's segments. After an error it may simply be called again.
 #[derive(Debug)]
 pub struct Archiver {
     file_system: Arc<ArchivedFileSystem>,
     /// The last quarter of `max_hot_bytes` is for what is written while segments move.
     target_bytes: u64,
+    /// The limit on the copies of open payments, which no move frees.
+    max_retained_bytes: u64,
     /// The most segments that move at once.
     max_upload_count: u32,
     /// By series name, the generations that the catalog does not have yet.
@@ -146,6 +151,7 @@ impl Archiver {
         Self {
             file_system,
             target_bytes: max_hot_bytes / 4 * 3,
+            max_retained_bytes: (max_hot_bytes / 4).max(MIN_RETAINED_LIMIT_BYTES),
             max_upload_count: 1,
             new_generations: BTreeMap::new(),
             mount_check: None,
@@ -213,37 +219,37 @@ impl Archiver {
         _ = self.file_system.report_damage(store);
         let is_move_due = sizes.values().sum::<u64>() > self.target_bytes
             || sizes.keys().any(|name| catalog.find_segment(name).is_some());
-        if is_move_due && self.move_store_segments(store, true)? {
+        if is_move_due && self.move_store_segments(store, self.max_retained_bytes)? {
             return Ok(true);
         }
-        Ok(self.recall_id_segment(store)? || self.update_retained_payments(store, true))
+        Ok(self.recall_id_segment(store)?
+            || self.update_retained_payments(store, self.max_retained_bytes))
     }
 
     /// Calls [`Self::free_space`] for the open `store` of a nearly full disk. [`Self::move_segment`] later
     /// copies what open payments need from those segments.
     pub fn free_store_space(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
-        Ok(self.move_store_segments(store, false)? || self.update_retained_payments(store, false))
+        Ok(self.move_store_segments(store, 0)? || self.update_retained_payments(store, 0))
     }
 
     /// Calls [`Store::update_retained_payments`]. A failure stops no move, and the next call repeats it.
-    fn update_retained_payments(&self, store: &Store, may_grow: bool) -> bool {
+    fn update_retained_payments(&self, store: &Store, max_bytes: u64) -> bool {
         let get_last_name = |x: &CatalogEntry| x.series.get_file_name(x.segment_count - 1);
         let catalog = self.file_system.get_catalog();
         let entries = catalog.entries.iter().filter(|entry| !is_id_file(&entry.series.name));
         let result =
-            store.update_retained_payments(&Vec::from_iter(entries.map(get_last_name)), may_grow);
+            store.update_retained_payments(&Vec::from_iter(entries.map(get_last_name)), max_bytes);
         result.inspect_err(log_retention_failure).unwrap_or(false)
     }
 
     fn move_store_segments(
         &mut self,
         store: &Store,
-        must_retain_payments: bool,
+        max_retained_bytes: u64,
     ) -> std::result::Result<bool, StoreError> {
         let retain_payments = |names: &[String]| {
-            if must_retain_payments {
-                _ = store.retain_open_payments(names).inspect_err(log_retention_failure);
-            }
+            let result = store.retain_open_payments(names, max_retained_bytes);
+            _ = result.inspect_err(log_retention_failure);
         };
         let sealed_counts = store.count_sealed_segments()?;
         let result = self.move_oldest_segments(&sealed_counts, Some(store), retain_payments);

@@ -13,6 +13,7 @@ mod moving;
 mod open_payments;
 mod remote;
 mod restoring;
+mod retained_size;
 mod s3_settings;
 mod unreported_damage;
 

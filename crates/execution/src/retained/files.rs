@@ -345,6 +345,11 @@ impl<'a> FileBuilder<'a> {
         Self { retained, records: Vec::new(), size_bytes: 0 }
     }
 
+    /// Returns the size of all files once the added bundles are written, without the new directory.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.retained.index.read().files.values().map(|x| x.end).sum::<u64>() + self.size_bytes
+    }
+
     pub fn add_bundle(&mut self, record: BundleRecord) -> Result<()> {
         self.size_bytes += record.bytes.len() as u64;
         self.records.push(record);

@@ -2,8 +2,8 @@
 //!
 //! The unit is a bundle that has an open payment: the proof of its entries from the first open payment to
 //! the keys of the last, the locations of their payloads, and this validator's chunk. It is copied before
-//! a segment of its height moves, and *expires* once the heights of its completions have moved too. So each
-//! unexpired bundle had an open payment at the last archived height, which bounds their number.
+//! a segment of its height moves, and *expires* once the heights of its completions have moved too. No height
+//! is copied while the files have the caller's `max_bytes`, and the archive then serves it.
 //!
 //! The history can reproduce every copy. So a damaged one is no loss: it is dropped, and made again.
 
@@ -142,18 +142,18 @@ impl RetainedBundles {
 
 impl Store {
     /// Copies what the open payments need from the segments `file_names`, which are about to move.
-    pub fn retain_open_payments(&self, file_names: &[String]) -> Result<()> {
+    pub fn retain_open_payments(&self, file_names: &[String], max_bytes: u64) -> Result<()> {
         let (ledger, heights) = (self.ledger.lock().clone(), self.find_segment_heights(file_names));
         let unretained = heights.iter().flat_map(|x| self.list_unretained_heights(&ledger, x));
-        self.retain_heights(&ledger, &Vec::from_iter(unretained), usize::MAX).map(drop)
+        self.retain_heights(&ledger, &Vec::from_iter(unretained), usize::MAX, max_bytes).map(drop)
     }
 
-    /// Removes the expired copies, and then adds missing ones from the archive if `may_grow`.
+    /// Removes the expired copies, and then adds missing ones from the archive up to `max_bytes`.
     /// `last_file_names` are the last archived segments of all series. Returns whether it has more work.
     pub fn update_retained_payments(
         &self,
         last_file_names: &[String],
-        may_grow: bool,
+        max_bytes: u64,
     ) -> Result<bool> {
         let (ledger, retained) = (self.ledger.lock().clone(), &self.retained);
         let height = ledger.get_last_block().round;
@@ -171,9 +171,8 @@ impl Store {
         if retained.compact_files()? {
             return Ok(true);
         }
-        let heights = if may_grow { 1..archived_height + 1 } else { 0..0 };
-        let heights = self.list_unretained_heights(&ledger, &heights);
-        let result = self.retain_heights(&ledger, &heights, MAX_UPDATED_HEIGHTS);
+        let heights = self.list_unretained_heights(&ledger, &(1..archived_height + 1));
+        let result = self.retain_heights(&ledger, &heights, MAX_UPDATED_HEIGHTS, max_bytes);
         if !matches!(result, Ok(true)) {
             retained.set_next_update_height(height + UPDATE_INTERVAL_HEIGHTS);
         }
@@ -211,16 +210,19 @@ impl Store {
         unretained
     }
 
-    /// Copies the bundles with open payments of up to `max_count` of `heights`. Returns whether others remain.
+    /// Copies the bundles with open payments of up to `max_count` of `heights`, until the files have
+    /// `max_bytes`. Returns whether a further call would copy others.
     fn retain_heights(
         &self,
         ledger: &Ledger,
         heights: &[Height],
         max_count: usize,
+        max_bytes: u64,
     ) -> Result<bool> {
         let (mut builder, mut retained_count) = (FileBuilder::new(&self.retained), 0);
         let mut remaining = heights.iter().rev();
         while retained_count < max_count
+            && builder.get_total_bytes() < max_bytes
             && let Some(&height) = remaining.next()
         {
             match self.detect_damage(|| self.copy_bundles(ledger, height)) {
@@ -236,7 +238,7 @@ impl Store {
                 Err(error) => tracing::debug!("cannot copy the open payments of {height}: {error}"),
             }
         }
-        builder.finish().map(|()| remaining.next().is_some())
+        builder.finish().map(|()| retained_count == max_count && remaining.next().is_some())
     }
 
     /// Returns false if the copy of `descriptor` lacks a chunk that has since been repaired.
