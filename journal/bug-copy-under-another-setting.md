@@ -4,13 +4,37 @@
 
 **Steps.** A bank with `UETR` registered pays with the default setting. It then sets `unique_transaction_id = false`, as it must once it has reused a `TxId`, or it has that setting at only one connector. A copy with a regenerated `UETR` pays again.
 
-**Cause.** The default gives a payment its `TxId` as a key, and the setting gives it a copy key instead. The two share nothing.
+**Cause.** The default gave a payment its `TxId` as a key, and the setting gave it a copy key instead. The two shared nothing.
 
-**Fix.** With the setting, a connector asks whether the `TxId` has an entry. If its payment has the same copy key, the transaction is sent with that `TxId` as its key, so it is an ordinary duplicate. This also covers the payments of 0.7.0 under the default setting.
-If that payment's payload key is lost, its date cannot be compared, and the transaction is unverified.
+**Fix.** With `UETR` registered, a payment with a `TxId` has the copy key under either setting. That refuses nothing new under the default, where the `TxId` already stops the same payments. Two kinds of payment still lack it:
 
-**Cost.** One batched presence check for each payment under the setting, and a payload read if the `TxId`, `EndToEndId` and values are equal. The default setting has none.
+| payment | what stops its copy under the other setting |
+| --- | --- |
+| one of 0.7.0 under the default | a connector with the setting asks whether the `TxId` has an entry. If its payment would have the same copy key, the transaction is sent with that `TxId` as its key. After the loss of that payload's key it is unverified |
+| one that has its `TxId` and a type key, which fill its group | the same. In the other direction, the copy conflicts with the type key, and then looks the copy key up |
 
-**Test.** `a_reusable_transaction_id_stops_a_copy_of_a_payment_that_has_it_as_a_key`.
+The first attempt had only that look-up. It cannot help a connector that lacks the setting, or while the original is in flight.
 
-**What stays open.** The copy pays if it goes through a connector that *lacks* the setting, or overtakes an original that is still in flight. Test: `known_issue_a_regenerated_uetr_pays_again_through_a_connector_that_lacks_its_banks_setting`.
+| other option | why not |
+| --- | --- |
+| the setting takes the `TxId` too, if it is unused | the released docs promise that it is no key. A JSON transfer could no longer have it as its id, and a return by `OrgnlTxId` would select the first of several payments |
+| the setting in the certified registration | a paused connector pays under the configuration that it had, and the ledger cannot tell which setting a payment assumes |
+
+**Cost.** Such a payment has three entries instead of two, and so 47 more bytes of local disk. Keys do not count toward a rate limit. Under the setting, each payment takes one batched presence check.
+These are three alternating runs of each version, on four cores of a busy machine:
+
+    pelham-bench run --validators 4 --interface iso20022 --random-ids --watchers 0 --rate 8000 --duration 8 --json
+
+| | two entries | three entries |
+| --- | --- | --- |
+| the validators' cores | 1.64; 1.66; 1.21 | 1.53; 1.50; 1.25 |
+| of those, the executors' | 0.119; 0.120; 0.096 | 0.136; 0.130; 0.125 |
+| the connectors' and callers' cores | 1.40; 1.40; 1.30 | 1.40; 1.34; 1.30 |
+| network, MB/s | 19.5; 19.5; 19.9 | 20.0; 20.3; 20.3 |
+| disk, MB/s | 12.6; 12.9; 12.3 | 13.7; 13.7; 13.6 |
+
+The guess was that the entry would be too expensive for the default. Only the executors' time and the bytes show it. Transfers from the library, JSON and CSV are unchanged.
+
+**What stays open.** With `UETR` for one type and `EndToEndId` for the other, two copies under different settings can both pay if they are in flight at once. A group has no room for a third key.
+
+**Tests.** `a_regenerated_uetr_is_a_duplicate_although_the_connectors_disagree_on_the_setting` and `a_reusable_transaction_id_stops_a_copy_of_a_payment_that_has_it_as_a_key`.

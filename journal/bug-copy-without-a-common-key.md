@@ -6,7 +6,7 @@ With `unique_transaction_id = false`, so did a copy with a regenerated `UETR`.
 **Cause.** The only keys were `UETR` and a unique `TxId`. Each setting let a copy have neither.
 
 **Fix.** Under those settings a payment has a *copy key*: a hash of its `EndToEndId`, settlement date, creditor, currency and amount, with the reusable `TxId` or without the message type. Without a date or an `EndToEndId`, it has `MsgId` too.
-The default settings get no further key.
+The default settings got no further key, until [connectors that disagree](bug-copy-under-another-setting.md) needed one.
 
 | other option | why not |
 | --- | --- |
@@ -17,6 +17,6 @@ The default settings get no further key.
 
 **Cost.** One more entry for such a payment. Two real payments with all those values equal are refused as copies, [unless they have one type and no reused `TxId`](bug-copy-key-refuses-another-payment.md).
 
-**Still open.** Payments of 0.7.0 have no copy key, and neither has one from before the other type's registration. [Connectors that disagree on `unique_transaction_id`](bug-copy-under-another-setting.md) derive different keys.
+**Still open.** Payments of 0.7.0 have no copy key, and neither has one from before the other type's registration.
 
 **Tests.** `a_copy_of_the_other_type_is_a_duplicate_under_any_two_elements`, `a_reusable_transaction_id_still_stops_a_copy_with_a_regenerated_uetr`, and the payment model.

@@ -15,4 +15,7 @@
 - A number that has lost its digits after the 15th. A key from the first 15 would refuse consecutive ids with equal values.
 - A number that 0.7.0 paid has no key.
 
+**No fix exists for the first two.** Take a paid row with the id `JAN-2027`, and a later row with equal values and the id `46388`. It is the spreadsheet's copy in one history, and the source system's next payment in another. The bytes and the ledger are the same in both, and `--intact-ids` promises to pay the second.
+So any rule pays the copy or refuses the payment. The same holds for `1234567890123456` followed by `1234567890123450`. The default takes the safe side, and refuses every id that a spreadsheet can have written. The option is the user's statement that none has.
+
 A renamed id is a second payment for any system. Outside CSV no spreadsheet rewrites an id, so `inv-1` and `INV-1` stay two payments there.

@@ -43,7 +43,7 @@ def add_payment(
 
 
 def find_first_payment(record: IdentityRecord) -> Answer:
-    """Returns the answer to member 0's first message, which has a `UETR` as id and one key."""
+    """Returns the answer to member 0's first message, which has a `UETR` as id and a `TxId`."""
     return next(item for item in record.answers if item.reply.code == "ACSC")
 
 

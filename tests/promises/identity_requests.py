@@ -98,8 +98,8 @@ class Request:
 
     @property
     def copy_key(self) -> tuple[str | int, ...] | None:
-        """What a payment with a reusable `TxId` uses up in its place. The hash is unspecified."""
-        if self.debtor != REUSING_MEMBER or not self.transaction_id:
+        """What a payment shares with a copy that has another `UETR`. The hash is unspecified."""
+        if ID_ELEMENTS[self.debtor] != "UETR" or not self.transaction_id:
             return None
         return (
             self.transaction_id,

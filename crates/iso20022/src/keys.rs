@@ -1,6 +1,6 @@
 //! The keys of a credit transfer: the further ids that it uses up, so that a copy under another id cannot pay.
 //!
-//! They are its other `UETR` and `TxId`. Where a member's settings let a copy share neither those nor the id, a
+//! They are its other `UETR` and `TxId`. Where a member's settings may let a copy share neither those nor the id, a
 //! *copy key* follows from the remaining references and the values. The derivations are stored formats.
 
 use pelham_types::{Entry, IdElements, Instruction, TransferId};
@@ -18,14 +18,26 @@ impl Transaction {
         has_unique_transaction_id: bool,
     ) -> Vec<TransferId> {
         let mut keys = self.references.list_keys(id, has_unique_transaction_id);
-        // A regenerated `UETR` would leave nothing in common.
-        if let Some(payment) = payment.filter(|_| !has_unique_transaction_id)
-            && elements.get_element(self.get_type_name()) == Some(IdElement::Uetr)
-        {
-            let transaction_id = self.references.derive_id(IdElement::TransactionId);
-            keys.extend(transaction_id.map(|id| self.derive_copy_key(payment, Some(id))));
-        }
+        // A group has no room for a `TxId` and two copy keys.
+        let has_room = |payment: &&Payment| {
+            !has_unique_transaction_id || self.derive_type_key(payment, elements, true).is_none()
+        };
+        keys.extend(
+            payment.filter(has_room).and_then(|x| self.derive_regeneration_key(x, elements)),
+        );
         keys
+    }
+
+    /// Returns the copy key against a copy with a regenerated `UETR`. Unlike the `TxId`, it is a key under either
+    /// `unique_transaction_id`, on which a member's connectors may disagree.
+    pub fn derive_regeneration_key(
+        &self,
+        payment: &Payment,
+        elements: IdElements,
+    ) -> Option<TransferId> {
+        let transaction_id = self.references.derive_id(IdElement::TransactionId)?;
+        (elements.get_element(self.get_type_name()) == Some(IdElement::Uetr))
+            .then(|| self.derive_copy_key(payment, Some(transaction_id)))
     }
 
     /// Returns the copy key against a copy of the other message type, which needs only that type's element.

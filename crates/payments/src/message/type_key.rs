@@ -104,6 +104,16 @@ impl PreparedTransaction {
         id: TransferId,
         first_key: TransferId,
     ) -> Result<KeySelection, Unavailable> {
+        // A payment that has both its `TxId` and a type key lacks the key that a copy under the other setting has.
+        let elements = ledger.get_known_elements();
+        let own_key =
+            self.payment.and_then(|x| self.transaction.derive_regeneration_key(&x, elements));
+        if let Some(key) = own_key.filter(|_| ledger.has_unique_transaction_id())
+            && let Some(holder) = find_keyed_entry(ledger, ledger.get_member(), key).await?
+            && holder.get_entry().instruction.id != id
+        {
+            return Ok(KeySelection::Duplicate(key));
+        }
         for key in iter_successive_keys(first_key) {
             let holder = find_keyed_entry(ledger, ledger.get_member(), key).await?;
             let Some(holder) = holder.filter(|holder| holder.get_entry().instruction.id != id)
@@ -111,7 +121,7 @@ impl PreparedTransaction {
                 return Ok(KeySelection::Available(Some(key)));
             };
             if holder.get_entry().get_role() != Role::Payment
-                || !self.transaction.shares_element(holder.get_entry(), ledger.get_known_elements())
+                || !self.transaction.shares_element(holder.get_entry(), elements)
             {
                 return Ok(KeySelection::Duplicate(key));
             }

@@ -1,7 +1,7 @@
 //! Stops a copy of a payment that was made while its member's `TxId`s counted as unique.
 //!
-//! Such a payment has its `TxId` as a key, and no copy key. The member may have changed `unique_transaction_id` since,
-//! or its connectors may disagree on it.
+//! Such a payment has its `TxId` as a key. It has no copy key if release 0.7.0 made it, or beside a type key. The member may have
+//! changed `unique_transaction_id` since, or its connectors may disagree on it.
 
 use pelham_client::{CertifiedEntry, Transfer};
 use pelham_iso20022::IdElement;

@@ -410,18 +410,12 @@ fn known_issue_an_altered_copy_of_an_unreadable_old_payment_pays_again() {
     assert_eq!(fixture.get_net_paid_amount(), 200);
 }
 
-/// Returns a network on which `Credit::new(1)` has settled with the setting `is_unique`, which has changed since.
-fn change_setting_after_payment(is_unique: bool) -> Fixture {
-    let fixture = Fixture::new(Uetr);
-    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = is_unique);
-    fixture.settle_transaction(DEBTOR, Credit::new(1));
-    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = !is_unique);
-    fixture
-}
-
+/// Under these elements the payment has no copy key, like one of release 0.7.0.
 #[test]
 fn a_reusable_transaction_id_stops_a_copy_of_a_payment_that_has_it_as_a_key() {
-    let fixture = change_setting_after_payment(true);
+    let fixture = Fixture::with_elements([Uetr, IdElement::EndToEndId]);
+    fixture.settle_transaction(DEBTOR, Credit::new(1));
+    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = false);
     let build_copy = |number| Credit { uetr: Some(Uuid(number)), ..Credit::new(1) };
     let reuse = Credit { message_id: 9, ..build_copy(6) };
     fixture.assert_answers(
@@ -451,10 +445,23 @@ fn a_reusable_transaction_id_stops_a_copy_of_a_payment_that_has_it_as_a_key() {
     assert_eq!(fixture.get_net_paid_amount(), 360);
 }
 
-/// See `journal/bug-copy-under-another-setting.md`.
 #[test]
-fn known_issue_a_regenerated_uetr_pays_again_through_a_connector_that_lacks_its_banks_setting() {
-    let fixture = change_setting_after_payment(false);
-    fixture.settle_transaction(DEBTOR, Credit { uetr: Some(Uuid(2)), ..Credit::new(1) });
-    assert_eq!(fixture.get_net_paid_amount(), 200);
+fn a_regenerated_uetr_is_a_duplicate_although_the_connectors_disagree_on_the_setting() {
+    for other_element in IdElement::ALL {
+        for is_unique in [false, true] {
+            let fixture = Fixture::with_elements([Uetr, other_element]);
+            fixture.access_chain(|chain| chain.options.has_unique_transaction_id = is_unique);
+            let [first, second] =
+                [1, 2].map(|x| Credit { transaction_id: Some(Tx(x)), ..build_attempt(x) });
+            for credit in [first, second] {
+                fixture.settle_transaction(DEBTOR, credit);
+            }
+            fixture.access_chain(|chain| chain.options.has_unique_transaction_id = !is_unique);
+            let copies = [(first, 3), (second, 4)]
+                .map(|(x, number)| Credit { uetr: Some(Uuid(number)), ..x });
+            fixture.assert_answers(DEBTOR, copies.map(|x| (build_submission(x), CONFLICT)));
+            fixture.assert_answers(DEBTOR, [first, second].map(|x| (build_submission(x), "ACSC")));
+            assert_eq!(fixture.get_net_paid_amount(), 200, "{other_element:?} {is_unique}");
+        }
+    }
 }

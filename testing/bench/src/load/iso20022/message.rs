@@ -12,7 +12,7 @@ pub const MIN_MESSAGE_BYTES: u32 = 1600;
 const SUFFIX: &str = "</Ustrd></RmtInf></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>";
 
 /// Returns a message of exactly `payload_bytes`, whose `UETR` is the submission's id. It also has a
-/// `TxId`, which costs a second entry.
+/// `TxId`, which costs two more entries.
 pub fn format_message(network: &Network, submission: &Submission) -> Vec<u8> {
     let (configuration, Submission { id, currency, .. }) =
         (&network.genesis_configuration, submission);
