@@ -11,7 +11,7 @@
 | payment | what stops its copy under the other setting |
 | --- | --- |
 | one of 0.7.0 under the default | a connector with the setting asks whether the `TxId` has an entry. If its payment would have the same copy key, the transaction is sent with that `TxId` as its key. After the loss of that payload's key it is unverified |
-| one that has its `TxId` and a type key, which fill its group | the same. In the other direction, the copy conflicts with the type key, and then looks the copy key up |
+| one that has its `TxId` and a type key, which fill its group | the two conflict on that type key, and the second then looks up the other setting's key. A payment that needs no type key after all takes the copy key instead |
 
 The first attempt had only that look-up. It cannot help a connector that lacks the setting, or while the original is in flight.
 
@@ -20,7 +20,7 @@ The first attempt had only that look-up. It cannot help a connector that lacks t
 | the setting takes the `TxId` too, if it is unused | the released docs promise that it is no key. A JSON transfer could no longer have it as its id, and a return by `OrgnlTxId` would select the first of several payments |
 | the setting in the certified registration | a paused connector pays under the configuration that it had, and the ledger cannot tell which setting a payment assumes |
 
-**Cost.** Such a payment has three entries instead of two, and so 47 more bytes of local disk. Keys do not count toward a rate limit. Under the setting, each payment takes one batched presence check.
+**Cost.** Such a payment has three entries instead of two, and so 47 more bytes of local disk for ever, and 61 in the history. Keys do not count toward a rate limit. Under the setting, each payment takes one batched presence check.
 These are three alternating runs of each version, on four cores of a busy machine:
 
     pelham-bench run --validators 4 --interface iso20022 --random-ids --watchers 0 --rate 8000 --duration 8 --json
@@ -35,6 +35,4 @@ These are three alternating runs of each version, on four cores of a busy machin
 
 The guess was that the entry would be too expensive for the default. Only the executors' time and the bytes show it. Transfers from the library, JSON and CSV are unchanged.
 
-**What stays open.** With `UETR` for one type and `EndToEndId` for the other, two copies under different settings can both pay if they are in flight at once. A group has no room for a third key.
-
-**Tests.** `a_regenerated_uetr_is_a_duplicate_although_the_connectors_disagree_on_the_setting` and `a_reusable_transaction_id_stops_a_copy_of_a_payment_that_has_it_as_a_key`.
+**Tests.** `a_regenerated_uetr_is_a_duplicate_although_the_connectors_disagree_on_the_setting`, `concurrent_copies_under_different_settings_pay_once` and `a_reusable_transaction_id_stops_a_copy_of_a_payment_that_has_it_as_a_key`.

@@ -11,4 +11,4 @@
 
 **Tests.** `moved_creditors.rs` of the payments crate, and `a_retry_keeps_its_outcome_after_its_banks_have_left_the_directory`.
 
-**What stays open.** The digest covers the settling member. If a creditor bank moves between two debtors' submissions, their legs belong to different links, and both expire unpaid. A digest of the banks' names would need a new kind of leg. If two legs without entries have moved, a retry still gets `conflict`.
+**What stays open.** The digest covers the settling member. If a creditor bank moves between two debtors' submissions, their legs belong to different links, and both expire unpaid. That moves no money, and each answer is true. A digest of the banks' names would need a new kind of leg, and would publish whom a leg pays. Validators could not check it either, so a debtor could pay its leg to another member. If two legs without entries have moved, a retry still gets `conflict`.

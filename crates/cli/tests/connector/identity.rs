@@ -31,7 +31,8 @@ fn a_transaction_takes_one_block_and_one_entry_for_each_unique_reference() {
         (height, block["transfers"].as_array().unwrap().len())
     };
     let counts = Vec::from_iter((first + 1..=third).map(count_entries).filter(|item| item.1 > 0));
-    assert_eq!(counts, [(second, 1), (third, 2)]);
+    // The `TxId` also gives the payment a copy key.
+    assert_eq!(counts, [(second, 1), (third, 3)]);
 }
 
 #[test]

@@ -46,15 +46,12 @@ impl PreparedTransaction {
             }
             let mut transfer = build_transfer();
             transfer.keys.retain(|key| *key != first_key);
-            let sent_key = match self.select_type_key(ledger, transfer.id, first_key).await? {
-                KeySelection::Available(key) => key,
+            transfer = match self.select_type_key(ledger, transfer.id, first_key).await? {
+                KeySelection::Available(key) => self.add_type_key(ledger, transfer, key),
                 KeySelection::Duplicate(related_id) => {
-                    transfer = transfer.into_close(CloseReason::Duplicate { related_id });
-                    None
+                    transfer.into_close(CloseReason::Duplicate { related_id })
                 }
             };
-            transfer.keys.extend(sent_key);
-            transfer.is_last_key_shared = sent_key.is_some();
             result = ledger.submit_transfer(transfer).await;
         }
         Err(Unavailable)
@@ -76,8 +73,7 @@ impl PreparedTransaction {
         {
             let key = key.filter(|_| !earlier_keys.contains(&first_key));
             transfer.keys.pop();
-            transfer.keys.extend(key);
-            transfer.is_last_key_shared = key.is_some();
+            transfer = self.add_type_key(ledger, transfer, key);
         }
         match self.inspect_transaction_id(ledger, id).await? {
             TransactionIdHolder::Unverified(_) => Err(Unavailable),
@@ -98,20 +94,25 @@ impl PreparedTransaction {
         self.handle_type_key(ledger, result, build_close).await.unwrap_or(TransferResult::Unknown)
     }
 
+    /// Adds the type key `key` to `transfer`. Without one, there is room for the key against a regenerated `UETR`.
+    fn add_type_key(
+        &self,
+        ledger: &impl Ledger,
+        mut transfer: Transfer,
+        key: Option<TransferId>,
+    ) -> Transfer {
+        let other_key = self.derive_regeneration_key(ledger).filter(|x| !transfer.keys.contains(x));
+        transfer.keys.extend(key.or(other_key));
+        Transfer { is_last_key_shared: key.is_some(), ..transfer }
+    }
+
     async fn select_type_key(
         &self,
         ledger: &impl Ledger,
         id: TransferId,
         first_key: TransferId,
     ) -> Result<KeySelection, Unavailable> {
-        // A payment that has both its `TxId` and a type key lacks the key that a copy under the other setting has.
-        let elements = ledger.get_known_elements();
-        let own_key =
-            self.payment.and_then(|x| self.transaction.derive_regeneration_key(&x, elements));
-        if let Some(key) = own_key.filter(|_| ledger.has_unique_transaction_id())
-            && let Some(holder) = find_keyed_entry(ledger, ledger.get_member(), key).await?
-            && holder.get_entry().instruction.id != id
-        {
+        if let Some(key) = self.find_key_of_other_setting(ledger, id).await? {
             return Ok(KeySelection::Duplicate(key));
         }
         for key in iter_successive_keys(first_key) {
@@ -121,7 +122,7 @@ impl PreparedTransaction {
                 return Ok(KeySelection::Available(Some(key)));
             };
             if holder.get_entry().get_role() != Role::Payment
-                || !self.transaction.shares_element(holder.get_entry(), elements)
+                || !self.transaction.shares_element(holder.get_entry(), ledger.get_known_elements())
             {
                 return Ok(KeySelection::Duplicate(key));
             }

@@ -11,7 +11,7 @@ use super::transaction::PreparedTransaction;
 use crate::{
     Ledger, Unavailable,
     legacy::{self, Content},
-    links::follow_links,
+    links::{find_keyed_entry, follow_links},
 };
 
 /// What the holder of a transaction's reusable `TxId` is to that transaction.
@@ -37,6 +37,29 @@ impl TransactionIdHolder {
 }
 
 impl PreparedTransaction {
+    /// Returns the key that the transaction shares with a copy that has another `UETR`.
+    pub fn derive_regeneration_key(&self, ledger: &impl Ledger) -> Option<TransferId> {
+        self.transaction
+            .derive_regeneration_key(self.payment.as_ref()?, ledger.get_known_elements())
+    }
+
+    /// Returns the key of the payment of which the transaction `id` is a copy, if that was made under the other setting.
+    /// Beside a type key, a group has room only for the key of its own setting.
+    pub async fn find_key_of_other_setting(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+    ) -> Result<Option<TransferId>, Unavailable> {
+        if let TransactionIdHolder::Original(key) = self.inspect_transaction_id(ledger, id).await? {
+            return Ok(Some(key));
+        }
+        let key =
+            self.derive_regeneration_key(ledger).filter(|_| ledger.has_unique_transaction_id());
+        let Some(key) = key else { return Ok(None) };
+        let holder = find_keyed_entry(ledger, ledger.get_member(), key).await?;
+        Ok(holder.is_some_and(|x| x.get_entry().instruction.id != id).then_some(key))
+    }
+
     /// Compares the transaction `id` with the payment that has its `TxId`, if the member may reuse that.
     pub async fn inspect_transaction_id(
         &self,

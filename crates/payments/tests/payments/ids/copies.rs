@@ -465,3 +465,32 @@ fn a_regenerated_uetr_is_a_duplicate_although_the_connectors_disagree_on_the_set
         }
     }
 }
+
+/// The copy and its original start at once. `has_equal_payment` is whether an earlier payment has their type key.
+#[test]
+fn concurrent_copies_under_different_settings_pay_once() {
+    for (seed, has_equal_payment) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        for other_element in IdElement::ALL {
+            let fixture = Fixture::with_options(Options { seed, ..Options::default() });
+            fixture.register_members([Uetr, other_element]);
+            if has_equal_payment {
+                fixture.settle_transaction(DEBTOR, build_attempt(9));
+            }
+            fixture.run_session(DEBTOR, async |session| {
+                let submit_copy = async |number, is_unique| {
+                    let request =
+                        build_submission(Credit { uetr: Some(Uuid(number)), ..Credit::new(1) });
+                    let mut pending = pin!(request.execute_request(session));
+                    poll_fn(|context| {
+                        fixture.access_chain(|x| x.options.has_unique_transaction_id = is_unique);
+                        pending.as_mut().poll(context)
+                    })
+                    .await
+                };
+                futures_util::future::join(submit_copy(1, true), submit_copy(2, false)).await
+            });
+            let expected = if has_equal_payment { 200 } else { 100 };
+            assert_eq!(fixture.get_net_paid_amount(), expected, "seed {seed}, {other_element:?}");
+        }
+    }
+}
