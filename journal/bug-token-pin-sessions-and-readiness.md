@@ -10,4 +10,4 @@
 | five commands left 40 sessions open | the process ends without exit handlers | `finalize_libraries` waits for the running calls and calls `C_Finalize`, within 1 s | `command_finalizes_its_library` |
 
 **A trade-off.** A PIN that has worked is tried again after a general error. Otherwise one fault of a remote token during a login would stop all payments until a restart.
-So a token that hides `CKR_PIN_INCORRECT` can still be locked if its PIN is changed while a process has the old one.
+So a token that hides `CKR_PIN_INCORRECT` can still be locked if its PIN is changed while a process has the old one. [A later fix](bug-pin-change.md) narrows that.

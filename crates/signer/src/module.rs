@@ -36,12 +36,18 @@ pub(crate) struct Module {
     /// Each call holds a read lock, and a reset the write lock.
     state: RwLock<ModuleState>,
     /// Each login holds the lock, so a wrong PIN uses up one attempt, however many threads there are.
-    login_results: Mutex<LoginResults>,
+    /// The key is a token's serial number.
+    login_results: Mutex<BTreeMap<String, LoginResults>>,
 }
 
-/// The known result of each PIN, by the hash of a token's serial number with that PIN.
+/// The history of the logins to one token.
 #[derive(Default)]
-struct LoginResults(BTreeMap<Digest, Result<(), TokenError>>);
+struct LoginResults {
+    /// The known result of each PIN, by its hash.
+    results: BTreeMap<Digest, Result<(), TokenError>>,
+    /// The PIN of the last successful login. It replaces a refused one until it fails itself.
+    fallback_pin: Option<String>,
+}
 
 struct ModuleState {
     /// A reset invalidates all earlier sessions, whose handles may then be reused.
@@ -108,7 +114,7 @@ impl Module {
             true => self.context.open_rw_session_no_drop(slot)?,
             false => self.context.open_ro_session_no_drop(slot)?,
         };
-        if let Err(error) = self.log_in(&session, uri, &token) {
+        if let Err(error) = self.log_in(&session, uri, slot, &token) {
             _ = session.close();
             return Err(error);
         }
@@ -135,6 +141,7 @@ impl Module {
         &self,
         session: &Session,
         uri: &TokenUri,
+        slot: Slot,
         token: &TokenInfo,
     ) -> Result<(), TokenError> {
         let build_error = |reason: &str| Err(TokenError(reason.into()));
@@ -152,31 +159,43 @@ impl Module {
                 Ok(())
             };
         }
-        let pin_hash = hash_value("pelham/refused-pin", &(token.serial_number(), &pin));
         let Ok(pin) = pin.map(String::from_utf8).transpose() else {
             return build_error("the PIN is not UTF-8");
         };
+        let mut login_results = self.login_results.lock();
         // A service that restarts with a wrong PIN would otherwise lock the token.
-        if token.user_pin_final_try() {
+        if self.context.get_token_info(slot)?.user_pin_final_try() {
             return build_error(
                 "one more wrong PIN locks the token; log in with the vendor's tool",
             );
         }
-        let log_in = || session.login(UserType::User, pin.map(AuthPin::from).as_ref());
-        self.login_results.lock().try_pin(pin_hash, log_in)
+        let log_in = |pin: Option<&str>| {
+            let has_counted_failure =
+                || self.context.get_token_info(slot).is_ok_and(|x| x.user_pin_count_low());
+            let pin = pin.map(AuthPin::from);
+            session
+                .login(UserType::User, pin.as_ref())
+                .map_err(|x| classify_error(x, has_counted_failure))
+        };
+        let results = login_results.entry(token.serial_number().into()).or_default();
+        results.try_pin(pin.as_deref(), log_in)
     }
 }
 
 impl LoginResults {
-    /// Calls `log_in`, unless the token may have counted an earlier call with `pin_hash` as a wrong PIN.
-    /// Some tokens refuse one with any code, so only a PIN that has worked is tried again after such a code.
+    /// Calls `log_in` at most once: with `pin`, unless the token may have counted that as a wrong PIN, and else with
+    /// the fallback. Some tokens refuse a PIN with any code, so only one that has worked is tried again after such a code.
     fn try_pin(
         &mut self,
-        pin_hash: Digest,
-        log_in: impl FnOnce() -> Result<(), Error>,
+        pin: Option<&str>,
+        log_in: impl FnOnce(Option<&str>) -> Result<(), Error>,
     ) -> Result<(), TokenError> {
-        let has_worked = self.0.get(&pin_hash).cloned().transpose()?.is_some();
-        let result = match log_in() {
+        let pin_hash = hash_value("pelham/refused-pin", &pin);
+        let has_worked = match self.results.get(&pin_hash).cloned() {
+            Some(Err(refusal)) => return self.try_fallback_pin(pin_hash, refusal, log_in),
+            result => result.is_some(),
+        };
+        let result = match log_in(pin) {
             Ok(()) => Ok(()),
             Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
             Err(Error::Pkcs11(RvError::PinIncorrect, _)) => {
@@ -188,8 +207,50 @@ impl LoginResults {
                 TokenError::from(error).0
             ))),
         };
-        self.0.insert(pin_hash, result.clone());
+        if result.is_ok() || has_worked {
+            self.fallback_pin = pin.filter(|_| result.is_ok()).map(String::from);
+        }
+        self.results.insert(pin_hash, result.clone());
         result
+    }
+
+    /// If the fallback fails, the token's PIN may have become that of `refused_hash`, which thus gets one more attempt.
+    fn try_fallback_pin(
+        &mut self,
+        refused_hash: Digest,
+        refusal: TokenError,
+        log_in: impl FnOnce(Option<&str>) -> Result<(), Error>,
+    ) -> Result<(), TokenError> {
+        match log_in(Some(self.fallback_pin.as_ref().ok_or(refusal)?)) {
+            Ok(()) => {
+                tracing::warn!("the token has refused the PIN, and has accepted the previous one");
+                Ok(())
+            }
+            Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(()),
+            Err(error) => {
+                if !precedes_pin_check(&error) {
+                    self.fallback_pin = None;
+                    self.results.remove(&refused_hash);
+                }
+                Err(error.into())
+            }
+        }
+    }
+}
+
+/// Replaces a login's `error` by `CKR_PIN_INCORRECT` if its code or the token's counter shows a refused PIN.
+fn classify_error(error: Error, has_counted_failure: impl FnOnce() -> bool) -> Error {
+    use RvError::{PinIncorrect, PinInvalid, PinLenRange, UserAlreadyLoggedIn};
+    match error {
+        Error::Pkcs11(code, function)
+            if matches!(code, PinInvalid | PinLenRange)
+                || (code != UserAlreadyLoggedIn
+                    && !precedes_pin_check(&error)
+                    && has_counted_failure()) =>
+        {
+            Error::Pkcs11(PinIncorrect, function)
+        }
+        _ => error,
     }
 }
 
@@ -269,13 +330,59 @@ mod tests {
 
     use super::*;
 
+    /// Logs in with `pin` 10 times. Returns whether the last login succeeded, and the number of wrong PINs.
+    fn repeat_login(
+        results: &mut LoginResults,
+        [pin, token_pin]: [&str; 2],
+        (code, has_counter): (RvError, bool),
+    ) -> (bool, usize) {
+        let (mut is_logged_in, mut failure_count) = (false, 0);
+        for _ in 0..10 {
+            let result = results.try_pin(Some(pin), |pin| {
+                if pin == Some(token_pin) {
+                    return Ok(());
+                }
+                failure_count += 1;
+                Err(classify_error(Error::Pkcs11(code, Function::Login), || has_counter))
+            });
+            is_logged_in = result.is_ok();
+        }
+        (is_logged_in, failure_count)
+    }
+
+    #[test]
+    fn pin_change_needs_no_restart_and_uses_few_attempts() {
+        let token_first = [(["old", "new"], (false, 1)), (["new", "new"], (true, 0))];
+        let file_first = [(["new", "old"], (true, 1)), (["new", "new"], (true, 1))];
+        let wrong_file = [(["wrong", "old"], (true, 1)), (["wrong", "new"], (false, 2))];
+        for (steps, refusal) in [
+            (token_first, (RvError::PinIncorrect, false)),
+            (token_first, (RvError::PinInvalid, false)),
+            (token_first, (RvError::GeneralError, true)),
+            (file_first, (RvError::PinIncorrect, false)),
+            (file_first, (RvError::GeneralError, false)),
+            (wrong_file, (RvError::GeneralError, false)),
+        ] {
+            let mut results = LoginResults::default();
+            assert_eq!(repeat_login(&mut results, ["old", "old"], refusal), (true, 0));
+            for (pins, expected) in steps {
+                assert_eq!(
+                    repeat_login(&mut results, pins, refusal),
+                    expected,
+                    "{pins:?} {refusal:?}"
+                );
+            }
+        }
+    }
+
+    /// The token has no failure counter. See `journal/bug-pin-change.md`.
     #[test]
     #[should_panic(expected = "the changed PIN is tried again")]
     fn known_issue_changed_pin_is_retried_if_the_token_returns_a_general_error() {
         let mut results = LoginResults::default();
-        results.try_pin(Digest::ZERO, || Ok(())).unwrap();
+        results.try_pin(Some("old"), |_| Ok(())).unwrap();
         for attempt_count in 0..10 {
-            _ = results.try_pin(Digest::ZERO, || {
+            _ = results.try_pin(Some("old"), |_| {
                 assert!(attempt_count < 3, "the changed PIN is tried again");
                 Err(Error::Pkcs11(RvError::GeneralError, Function::Login))
             });
@@ -298,14 +405,14 @@ mod tests {
             let mut results = LoginResults::default();
             for code in codes {
                 let error = code.map(|code| Error::Pkcs11(code, Function::Login));
-                _ = results.try_pin(Digest::ZERO, || error.map_or(Ok(()), Err));
+                _ = results.try_pin(Some("old"), |_| error.map_or(Ok(()), Err));
             }
             assert_eq!(
-                results.try_pin(Digest::ZERO, || Ok(())).is_ok(),
+                results.try_pin(Some("old"), |_| Ok(())).is_ok(),
                 is_tried_again,
                 "{codes:?}"
             );
-            assert_eq!(results.try_pin(Digest([1; 32]), || Ok(())), Ok(()));
+            assert_eq!(results.try_pin(Some("new"), |_| Ok(())), Ok(()));
         }
     }
 }
