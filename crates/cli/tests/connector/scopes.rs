@@ -178,24 +178,42 @@ fn a_submit_token_returns_no_payment_by_its_location() {
     assert!(connector.post_body("/v1/iso20022", referenced).expect_text(200).contains("ACSC"));
 }
 
-/// See `journal/bug-submit-token-lists-payments.md`.
 #[test]
-#[should_panic(expected = "the report shows whether a payment is at the location")]
-fn known_issue_a_submit_token_learns_whether_a_payment_is_at_a_location() {
+fn a_submit_token_gets_one_report_for_used_and_unused_locations() {
     let cluster = TestCluster::start();
     let mut connector = TestConnector::start(&cluster, 0, "--scoped-token-file submit=submit");
     connector.authorization = format!("Bearer {}", read_file(&cluster, "submit").trim());
-    let entry =
-        cluster.run_as(0, "transfer --to 1 --amount 1 --currency EUR --json").expect_json(0);
-    let [used, unused] = [entry["position"].as_u64().unwrap(), 9999].map(|position| {
-        let location = format!("{}-{position}", entry["height"]);
-        let query =
-            PACS028.replace("</TxInf>", &format!("<ClrSysRef>{location}</ClrSysRef></TxInf>"));
-        let report = connector.post_body("/v1/iso20022", query).expect_text(200);
-        let (_, status) = report.split_once("<TxSts>").unwrap();
-        status.replace(&location, "")
+    let payments = [(0, 1, "", 0), (1, 0, "", 0), (1, 0, "--mode queued", 4)];
+    let locations = payments.map(|(debtor, creditor, mode, exit_code)| {
+        let amount = if mode.is_empty() { 200 } else { 2_000_000 };
+        let command =
+            format!("transfer --to {creditor} --amount {amount} --currency EUR --json {mode}");
+        let entry = cluster.run_as(debtor, &command).expect_json(exit_code);
+        format!("{}-{}", entry["height"], entry["position"])
     });
-    assert_eq!(used, unused, "the report shows whether a payment is at the location");
+    let answer = include_str!("../../../../examples/messages/pacs002.xml");
+    let swap_banks = |x: &str| {
+        x.replace("BKAAZZ00", "@").replace("BKABZZ00", "BKAAZZ00").replace('@', "BKABZZ00")
+    };
+    for (message, name) in [
+        (PACS028.into(), "ClrSysRef"),
+        (swap_banks(answer), "ClrSysRef"),
+        (swap_banks(PACS004), "OrgnlClrSysRef"),
+        (CAMT056.into(), "OrgnlClrSysRef"),
+    ] {
+        let get_status = |location: &str| {
+            let elements = format!("</OrgnlUETR><{name}>{location}</{name}>");
+            let message = (message.replace("</OrgnlUETR>", &elements))
+                .replace("RETURN-1", location)
+                .replace("EXAMPLE-0056", location);
+            let response = connector.post_body("/v1/iso20022", message);
+            let (_, reason) = response.text.split_once("<StsRsnInf>").unwrap();
+            (response.status, reason.split_once("</StsRsnInf>").unwrap().0.replace(location, ""))
+        };
+        let expected = get_status("1-9999");
+        locations.iter().for_each(|location| assert_eq!(get_status(location), expected));
+        assert!(expected.1.contains("the scope read"), "{expected:?}");
+    }
 }
 
 #[test]

@@ -298,6 +298,9 @@ async fn settle_message(
         }
         let mut report = submission.settle_message(&message).await;
         service.admission.check_refusal(&submission)?;
+        if !record.has_scope(Scope::Read) {
+            message.hide_selection_failures(&mut report);
+        }
         if let Ok([TransactionStatus { proposal: Some(proposal), .. }]) =
             report.statuses.as_deref_mut()
         {

@@ -7,7 +7,7 @@ use pelham_client::{CertifiedEntry, TransferResult};
 use pelham_iso20022::{
     BankReferences, OriginalPayment, Reason, Rejection, Routing, StatusQuery,
     camt053::Booking,
-    pacs002::{Inquiry, Status, TransactionStatus},
+    pacs002::{Inquiry, Status, StatusReport, TransactionStatus},
 };
 use pelham_types::{AccountId, Outcome, Role};
 
@@ -23,6 +23,8 @@ use crate::{
     open_payments::find_latest_entry,
     settlement::build_status,
 };
+
+const HIDDEN_CAUSE: &str = "the cause needs the scope read, because the message states a ClrSysRef";
 
 /// A query, and the members between which its payment is searched.
 pub(super) struct PreparedQuery {
@@ -56,6 +58,34 @@ impl PreparedMessage {
         used_flags.into_iter().any(|is_used| is_used != Ok(true))
             || self.queries.iter().any(|item| has_only_location(&item.query.subject))
             || self.answers.iter().any(|item| has_only_location(&item.answer.subject))
+    }
+
+    /// If the message states a location, gives each of its selections that has failed the same text in `report`. The
+    /// cause would show whether a payment is at that location.
+    pub fn hide_selection_failures(&self, report: &mut StatusReport) {
+        let mut subjects = (self.notice.iter().flat_map(|notice| notice.iter_subjects()))
+            .chain(self.transactions.iter().filter_map(|item| item.transaction.get_original()))
+            .chain(self.queries.iter().map(|item| &item.query.subject))
+            .chain(self.answers.iter().map(|item| &item.answer.subject));
+        if subjects.all(|subject| subject.location.is_none()) {
+            return;
+        }
+        let hide_cause = |rejection: &mut Rejection| {
+            if rejection.reason == Reason::UnknownOriginal {
+                rejection.detail = HIDDEN_CAUSE.into();
+            }
+        };
+        if let Err(rejection) = &mut report.statuses {
+            hide_cause(rejection);
+        }
+        for item in report.statuses.iter_mut().flatten() {
+            if let Status::Rejected(rejection) = &mut item.status {
+                hide_cause(rejection);
+            }
+            if let Some(detail) = item.inquiry.as_mut().and_then(|x| x.detail.as_mut()) {
+                *detail = format!("{HIDDEN_CAUSE}; the payment may still settle");
+            }
+        }
     }
 }
 
