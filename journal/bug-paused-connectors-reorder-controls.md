@@ -29,5 +29,4 @@ The cost is a needless 409 for a second change within the second after a pause.
 **Tests.** `a_control_from_a_paused_process_undoes_none_that_may_have_arrived_later` and `command_with_an_id_supersedes_a_delayed_request`.
 
 **What stays open.** A delayed stricter limit or freeze can follow a loosening by the administrators within its 10 minutes. A sequence would stop it, but a freeze would then wait for reads, and a thief with the client key could lengthen the sequence.
-The other remedy is a time for each control in the account's certified state. Neither was tried, because the delayed request only tightens. The entry under a command's `--id` has no order either, so it can follow a later request if it is delayed after the command has read the sequence.
-`known_issue_a_delayed_freeze_follows_a_loosening_by_the_administrators` and `known_issue_a_delayed_entry_under_a_chosen_id_undoes_a_later_change` show them.
+The other remedy is a time for each control in the account's certified state. Neither was tried, because the delayed request only tightens. `known_issue_a_delayed_freeze_follows_a_loosening_by_the_administrators` shows it, and [a later entry](delayed-stricter-controls.md) says why it stays. The entry under a command's `--id` had no order either, [until it was announced](bug-delayed-control-with-an-id.md).

@@ -10,19 +10,24 @@
 //! The arrival of a request that has waited in a paused process is an interval. A change states the end of its
 //! interval, and a request compares that with the start of its own. So of two requests whose order is unknown,
 //! the second to reach the ledger is refused.
+//!
+//! A change under an id of the caller's choice is *announced* first: its position in the sequence gets a close that
+//! names that id. Each request that reads the announcement closes the id, unless it has an entry.
 
 use std::{num::NonZeroU64, ops::RangeInclusive, time::Duration};
 
 use futures_util::future::try_join_all;
 use pelham_client::{CertifiedEntry, Transfer, TransferResult};
 use pelham_iso20022::derive_custom_id;
-use pelham_types::{Control, Instruction, Kind, Outcome, TransferId};
+use pelham_types::{CloseReason, Control, Instruction, Kind, Outcome, TransferId};
 use tokio::time::Instant;
 
 use crate::{Ledger, OperationResult, Unavailable};
 
 /// Bounds the ids that a request reads, and keeps their entries out of the archive.
 const PERIOD_MS: u64 = 600_000;
+/// An announced change expires this long after its period, so requests read that period until then.
+const PERIOD_OVERLAP_MS: u64 = 60_000;
 const LOOKUP_COUNT: u32 = 4;
 /// Up to this age, a request for a control is concurrent with one that has arrived after it, and follows that.
 /// The caller of an older one may have given up, and made that change.
@@ -95,38 +100,42 @@ pub async fn set_control(
         let transfer = Transfer::from_instruction(instruction);
         return OperationResult::Outcome(ledger.submit_transfer(transfer).await);
     }
-    let result = follow_sequence(ledger, instruction, arrival_interval, true).await;
-    result.and_then(|result| result.ok_or(Unavailable)).unwrap_or_else(OperationResult::from)
+    let result = follow_sequence(ledger, instruction, arrival_interval, None).await;
+    result.unwrap_or_else(OperationResult::from)
 }
 
-/// Returns why [`set_control`] would refuse the reversible `instruction` now, if it would. It submits nothing.
-pub async fn find_control_refusal(
+/// Like [`set_control`] for a reversible `instruction`, whose own id gets the entry. That expires at `expires_at_ms`
+/// or earlier.
+pub async fn set_control_with_id(
     ledger: &impl Ledger,
     instruction: Instruction,
     arrival_interval: RangeInclusive<Instant>,
-) -> Result<Option<String>, Unavailable> {
-    Ok(match follow_sequence(ledger, instruction, arrival_interval, false).await? {
-        Some(OperationResult::Refusal(cause)) => Some(cause),
-        _ => None,
-    })
+    expires_at_ms: u64,
+) -> OperationResult {
+    let result = follow_sequence(ledger, instruction, arrival_interval, Some(expires_at_ms)).await;
+    result.unwrap_or_else(OperationResult::from)
 }
 
 /// Reads the control's changes since the arrival, and appends `instruction` unless one supersedes it.
-/// Returns `None` in place of that submission unless `may_submit`.
+/// With `announced_expiry_ms`, it appends an announcement, and then submits `instruction` under its own id.
 async fn follow_sequence(
     ledger: &impl Ledger,
     instruction: Instruction,
     arrival_interval: RangeInclusive<Instant>,
-    may_submit: bool,
-) -> Result<Option<OperationResult>, Unavailable> {
+    announced_expiry_ms: Option<u64>,
+) -> Result<OperationResult, Unavailable> {
     let (arrived_at, read_at) = arrival_interval.into_inner();
     let mut time_ms = ledger.fetch_recent_header().await?.time_ms;
     let arrival_ms = time_ms.saturating_sub(arrived_at.elapsed().as_millis() as u64);
-    let mut position = ChangePosition { period: arrival_ms / PERIOD_MS, index: 0 };
+    let period = arrival_ms.saturating_sub(PERIOD_OVERLAP_MS) / PERIOD_MS;
+    let mut position = ChangePosition { period, index: 0 };
     let network_time_ms = ledger.fetch_network_time_ms().await?;
     let [earliest_arrival, latest_arrival] =
         [arrived_at, read_at].map(|time| ArrivalTime::new(network_time_ms, time.elapsed()));
-    let (transfer, mut later_change) = (Transfer::from_instruction(instruction), None);
+    let transfer = Transfer::from_instruction(instruction);
+    let announcement_kind =
+        Kind::Close { reason: CloseReason::Duplicate { related_id: instruction.id } };
+    let mut later_change: Option<CertifiedEntry> = None;
     loop {
         let mut entries = find_changes(ledger, &instruction, position).await?;
         if entries.is_empty() && position.period < time_ms / PERIOD_MS {
@@ -137,30 +146,72 @@ async fn follow_sequence(
             if let Some(entry) =
                 later_change.take_if(|_| arrived_at.elapsed() > MAX_CONCURRENT_CONTROL_AGE)
             {
-                return Ok(Some(report_later_change(&transfer, entry)));
+                if !transfer.matches_values(&entry.get_entry().instruction) {
+                    return Ok(report_later_change(&entry));
+                } else if announced_expiry_ms.is_none() {
+                    return Ok(OperationResult::Outcome(TransferResult::Certified(entry)));
+                }
+                later_change = Some(entry);
             }
-            if !may_submit {
-                return Ok(None);
-            }
-            let expires_at_ms = Some((position.period + 1) * PERIOD_MS - 1);
-            let attempt = latest_arrival.add_nonce(Transfer { expires_at_ms, ..transfer.clone() });
+            let period_end_ms = (position.period + 1) * PERIOD_MS - 1;
+            let attempt = match announced_expiry_ms {
+                Some(_) => Transfer::from_instruction(Instruction::from_kind(
+                    instruction.id,
+                    announcement_kind,
+                )),
+                None => Transfer { expires_at_ms: Some(period_end_ms), ..transfer.clone() },
+            };
+            let attempt = latest_arrival.add_nonce(attempt);
             let result =
                 ledger.submit_transfer(attempt.with_id(position.derive_id(&instruction))).await;
             let entry = result.get_entry().ok_or(Unavailable)?.clone();
-            if entry.is_own() && entry.get_outcome() != Outcome::Expired {
-                return Ok(Some(OperationResult::Outcome(result)));
+            match announced_expiry_ms.filter(|_| entry.is_own()) {
+                // A close never expires, but requests may miss one that is certified after its period.
+                Some(expiry_ms) if entry.get_header().time_ms <= period_end_ms => {
+                    let expires_at_ms = Some(expiry_ms.min(period_end_ms + PERIOD_OVERLAP_MS));
+                    let change = latest_arrival.add_nonce(Transfer { expires_at_ms, ..transfer });
+                    return Ok(OperationResult::Outcome(ledger.submit_transfer(change).await));
+                }
+                None if entry.is_own() && entry.get_outcome() != Outcome::Expired => {
+                    return Ok(OperationResult::Outcome(result));
+                }
+                _ => entries.push(entry),
             }
-            entries.push(entry);
         }
         for entry in entries {
             position.index += 1;
             time_ms = time_ms.max(entry.get_header().time_ms);
-            if entry.get_outcome() == Outcome::Recorded && earliest_arrival.precedes_change(&entry)
+            if entry.get_entry().instruction.kind == announcement_kind {
+                continue;
+            }
+            let change = resolve_announcement(ledger, entry).await?;
+            if change.get_outcome() == Outcome::Recorded
+                && position.derive_id(&change.get_entry().instruction)
+                    == position.derive_id(&instruction)
+                && earliest_arrival.precedes_change(&change)
+                && later_change.as_ref().is_none_or(|x| x.get_cursor() < change.get_cursor())
             {
-                later_change = Some(entry);
+                later_change = Some(change);
             }
         }
     }
+}
+
+/// Returns the entry of the id that `entry` announces, which is closed if it has none. Returns any other `entry` itself.
+async fn resolve_announcement(
+    ledger: &impl Ledger,
+    entry: CertifiedEntry,
+) -> Result<CertifiedEntry, Unavailable> {
+    let Kind::Close { reason: CloseReason::Duplicate { related_id } } =
+        entry.get_entry().instruction.kind
+    else {
+        return Ok(entry);
+    };
+    if let Some(change) = ledger.find_entry(ledger.get_member(), related_id, 0).await? {
+        return Ok(change);
+    }
+    let close = Transfer::new_close(related_id, CloseReason::Resolved);
+    ledger.submit_transfer(close).await.get_entry().cloned().ok_or(Unavailable)
 }
 
 /// Returns some consecutive entries from `position` on, or none if its id is unused.
@@ -176,10 +227,7 @@ async fn find_changes(
     Ok(try_join_all(Vec::from_iter(lookups)).await?.into_iter().map_while(|entry| entry).collect())
 }
 
-fn report_later_change(transfer: &Transfer, entry: CertifiedEntry) -> OperationResult {
-    if transfer.matches_values(&entry.get_entry().instruction) {
-        return OperationResult::Outcome(TransferResult::Certified(entry));
-    }
+fn report_later_change(entry: &CertifiedEntry) -> OperationResult {
     OperationResult::Refusal(format!(
         "this request had no effect: while it was delayed, another one set the control at height {}; \
          read the account, and send it again if it is still meant",

@@ -51,7 +51,7 @@ pub use booking::{build_booking, find_business_date};
 pub use configuration_check::MAX_CONFIGURATION_AGE;
 pub use content::{CheckedContent, PayloadError, check_content, is_answerable};
 pub use controls::{
-    MAX_CONCURRENT_CONTROL_AGE, find_control_refusal, is_reversible_control, set_control,
+    MAX_CONCURRENT_CONTROL_AGE, is_reversible_control, set_control, set_control_with_id,
 };
 pub use duplicates::find_duplicates;
 pub use funding::{finish_approved_action, get_reported_id, submit_funding};

@@ -1,29 +1,27 @@
 //! `pelham account`, `control` and `administrator`: an account's limits and flags, and who may loosen them.
 
-use std::{fmt, ops::RangeInclusive, path::PathBuf};
+use std::{fmt, path::PathBuf};
 
 use anyhow::{anyhow, ensure};
 use pelham_ceremony::KeyArguments;
-use pelham_client::{ReadOptions, TransferResult};
+use pelham_client::ReadOptions;
 use pelham_config::save_secret;
 use pelham_crypto::signature::PublicKey;
-use pelham_payments::{OperationResult, Submission, find_control_refusal, is_reversible_control};
+use pelham_payments::{OperationResult, is_reversible_control, set_control_with_id};
 use pelham_scheme::controls::{AccountView, ControlName, ControlRequest};
 use pelham_signer::KeyLocation;
 use pelham_types::{
-    Action, Administrators, ClientKeys, Instruction, OPERATOR, Operation, TransferId,
-    derive_transfer_id,
+    Action, Administrators, ClientKeys, OPERATOR, Operation, TransferId, derive_transfer_id,
 };
 use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::{
     exit::Exit,
-    output::{Output, print_note},
+    output::Output,
     payment::{Reporter, parse_name},
     proposal::OperatorArguments,
     session::{ClientArguments, ReadArguments, convert_read_error},
-    signals::wait_for_termination,
 };
 
 #[derive(clap::Args)]
@@ -142,27 +140,22 @@ pub async fn set_control(arguments: ControlArguments) -> anyhow::Result<Exit> {
             let error = anyhow!("the control may still take effect; run the same command again");
             Exit::Unknown.wrap_error(error)
         };
-        if action.id.is_none() {
-            let result = match pelham_payments::set_control(&submission, instruction, arrival).await
-            {
-                OperationResult::Outcome(result @ TransferResult::Certified(_)) => result,
-                OperationResult::Refusal(cause) => return Err(refuse_request(cause)),
-                _ => return Err(build_unknown()),
-            };
-            let id = result.get_entry().map_or(instruction.id, |entry| entry.get_payment_key().1);
-            let receipt_file = action.receipt.as_deref();
-            return Reporter { session: &session, id, receipt_file }.report_result(&result);
-        }
-        let refusal = find_control_refusal(&submission, instruction, arrival.clone()).await;
-        if let Some(cause) = refusal.map_err(|_| build_unknown())? {
-            return Err(refuse_request(cause));
-        }
-        // The entry under `--id` comes first, so that no change is in effect while that id has no outcome.
-        let exit = action.run_action(&session, reference, control, None).await?;
-        if exit == Exit::Success {
-            repeat_in_sequence(&settler.begin_submission(), instruction, arrival).await;
-        }
-        return Ok(exit);
+        let result = if action.id.is_some() {
+            let time_ms =
+                session.client.read_network_time_ms().await.map_err(convert_read_error)?;
+            let expires_at_ms = time_ms + session.options.expiry.as_millis() as u64;
+            set_control_with_id(&submission, instruction, arrival, expires_at_ms).await
+        } else {
+            pelham_payments::set_control(&submission, instruction, arrival).await
+        };
+        let result = match result {
+            OperationResult::Outcome(result) if result.get_entry().is_some() => result,
+            OperationResult::Refusal(cause) => return Err(refuse_request(cause)),
+            _ => return Err(build_unknown()),
+        };
+        let id = result.get_entry().map_or(instruction.id, |entry| entry.get_payment_key().1);
+        let receipt_file = action.receipt.as_deref();
+        return Reporter { session: &session, id, receipt_file }.report_result(&result);
     } else if is_new {
         let account = session.client.get_account(session.member, ReadOptions::default()).await;
         ensure!(
@@ -172,25 +165,6 @@ pub async fn set_control(arguments: ControlArguments) -> anyhow::Result<Exit> {
         );
     }
     action.run_action(&session, reference, control, None).await
-}
-
-/// Records the change `instruction` again in its control's sequence, because only that stops delayed requests.
-async fn repeat_in_sequence(
-    submission: &Submission,
-    instruction: Instruction,
-    arrival: RangeInclusive<Instant>,
-) {
-    let is_recorded = tokio::select! {
-        result = pelham_payments::set_control(submission, instruction, arrival) => {
-            matches!(result, OperationResult::Outcome(TransferResult::Certified(_)))
-        }
-        () = wait_for_termination() => false,
-    };
-    if !is_recorded {
-        print_note(format_args!(
-            "note: another request may change this control too; read the account"
-        ));
-    }
 }
 
 pub async fn run_administrator_action(action: AdministratorAction) -> anyhow::Result<Exit> {

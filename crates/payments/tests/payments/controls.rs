@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use pelham_client::Transfer;
-use pelham_payments::{Ledger, OperationResult, find_control_refusal, set_control};
+use pelham_payments::{OperationResult, set_control, set_control_with_id};
 use pelham_types::{Control, Instruction, Kind, Outcome, TransferId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -103,33 +102,60 @@ fn a_control_from_a_paused_process_undoes_none_that_may_have_arrived_later() {
 }
 
 #[test]
-fn the_check_of_a_delayed_control_finds_a_later_change_and_submits_nothing() {
+fn a_delayed_control_with_an_id_is_refused_after_a_later_change_of_its_value() {
     let fixture = Fixture::with_options(Options::default());
     advance_time(&fixture, Duration::from_secs(10));
     set_sign_off(&fixture, true, Duration::ZERO);
     advance_time(&fixture, Duration::from_secs(5));
-    for (is_signed_off, delay_s, is_refused) in
-        [(false, 8, true), (true, 8, false), (false, 2, false)]
-    {
-        let refusal = fixture.run_session(DEBTOR, async |session| {
+    for (value, delay_s, is_refused) in [(false, 8, true), (true, 8, false), (false, 2, false)] {
+        let instruction = build_sign_off(value);
+        let result = fixture.run_session(DEBTOR, async |session| {
             let arrived_at = Instant::now() - Duration::from_secs(delay_s);
-            find_control_refusal(session, build_sign_off(is_signed_off), arrived_at..=arrived_at)
-                .await
+            set_control_with_id(session, instruction, arrived_at..=arrived_at, u64::MAX).await
         });
-        assert_eq!(refusal.is_ok_and(|x| x.is_some()), is_refused, "{is_signed_off}, {delay_s} s");
+        let has_entry = fixture.access_chain(|x| x.find_entry(DEBTOR, instruction.id).is_some());
+        assert_eq!(matches!(result, OperationResult::Refusal(_)), is_refused, "{result:?}");
+        assert_eq!((has_entry, is_signed_off(&fixture)), (!is_refused, value || is_refused));
     }
-    assert!(is_signed_off(&fixture));
 }
 
-/// `pelham control --id` makes its change under that id, which is in no sequence.
-/// See `journal/bug-paused-connectors-reorder-controls.md`.
+/// The request is paused after each possible step, at times around the end of a period and of its overlap.
 #[test]
-#[should_panic(expected = "a delayed entry has undone a later change")]
-fn known_issue_a_delayed_entry_under_a_chosen_id_undoes_a_later_change() {
-    let fixture = Fixture::with_options(Options::default());
-    let delayed = Transfer::from_instruction(build_sign_off(false));
-    advance_time(&fixture, Duration::from_secs(10));
-    set_sign_off(&fixture, true, Duration::ZERO);
-    fixture.run_session(DEBTOR, async |session| session.submit_transfer(delayed).await);
-    assert!(is_signed_off(&fixture), "a delayed entry has undone a later change");
+fn a_paused_control_with_an_id_undoes_no_later_change() {
+    for seed in 0..600 {
+        let fixture = Fixture::with_options(Options { seed, ..Options::default() });
+        advance_time(&fixture, Duration::from_millis(600_000 - [0, 60, 5000][seed as usize % 3]));
+        let pause = Duration::from_secs([2, 59, 70, 700][seed as usize % 4]);
+        fixture.run_session(DEBTOR, async |session| {
+            let arrival = Instant::now()..=Instant::now();
+            let request = set_control_with_id(session, build_sign_off(false), arrival, u64::MAX);
+            let mut request = Box::pin(request);
+            let result = timeout(Duration::from_millis(seed / 2), &mut request).await;
+            sleep(pause).await;
+            fixture.access_chain(|chain| chain.fund_member(DEBTOR, 1));
+            set_control(session, build_sign_off(true), Instant::now()..=Instant::now()).await;
+            if result.is_err() {
+                request.await;
+            }
+        });
+        advance_time(&fixture, 2 * MAX_COPY_DELAY);
+        assert!(is_signed_off(&fixture), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_retry_of_an_interrupted_control_with_an_id_applies() {
+    for seed in 0..200 {
+        let fixture = Fixture::with_options(Options { seed, ..Options::default() });
+        advance_time(&fixture, Duration::from_millis(600_000 - seed));
+        let instruction = build_sign_off(true);
+        for timeout_ms in [seed, 60_000] {
+            fixture.run_session(DEBTOR, async |session| {
+                let arrival = Instant::now()..=Instant::now();
+                let request = set_control_with_id(session, instruction, arrival, u64::MAX);
+                timeout(Duration::from_millis(timeout_ms), request).await.ok();
+            });
+        }
+        assert!(is_signed_off(&fixture), "seed {seed}");
+    }
 }

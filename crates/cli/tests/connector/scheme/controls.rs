@@ -82,12 +82,12 @@ fn command_with_an_id_makes_its_first_change_under_that_id() {
     let cluster = TestCluster::start();
     let connector = TestConnector::start(&cluster, 0, "");
     let entry = cluster.run_as(0, "control sign-off --id A --json").expect_json(0);
-    let items = wait_for_items(&connector, "events=true&direction=incoming", 2);
-    assert_eq!(list_fields(&items, "event"), ["control", "control"]);
+    let items = wait_for_items(&connector, "events=true&direction=incoming", 1);
+    assert_eq!(list_fields(&items, "event"), ["control"]);
     assert_eq!(items[0]["id"].as_str().unwrap(), entry["id"]);
 }
 
-/// See `journal/bug-paused-connectors-reorder-controls.md`.
+/// See `journal/delayed-stricter-controls.md`.
 #[test]
 #[should_panic(expected = "a delayed freeze has followed its later removal")]
 fn known_issue_a_delayed_freeze_follows_a_loosening_by_the_administrators() {
