@@ -247,11 +247,13 @@ impl Driver {
                 self.handle_used_ids(id, gateway, &ids);
                 return true;
             }
-            (ServerMessage::BundleRequest, _) if is_repeat => self.repeats.record_dispute(id),
+            (ServerMessage::BundleRequest, _) if is_repeat => {
+                self.repeats.record_dispute(id, gateway)
+            }
             (ServerMessage::PartlyExecuted, _)
                 if is_repeat && !self.repeats.is_asked(id, gateway) =>
             {
-                self.repeats.record_dispute(id);
+                self.repeats.record_dispute(id, gateway);
             }
             // The request times out. The refusal says nothing about the gateway's room for bundles.
             (ServerMessage::Refused(_), _) if is_repeat => return false,
@@ -263,6 +265,10 @@ impl Driver {
             }
             (ServerMessage::PartlyExecuted, Some(bundle)) => {
                 if is_repeat && !bundle.has_entry {
+                    let gateway_count = self.router.get_responsive_gateways().len();
+                    if !self.repeats.record_denial(id, gateway, gateway_count) {
+                        return true;
+                    }
                     bundle.claimant.into_iter().for_each(|x| self.router.record_failure(x));
                 }
                 bundle.is_partly_executed = true;
@@ -299,7 +305,7 @@ impl Driver {
         let used_ids = BTreeSet::from_iter(used_ids);
         if self.repeats.contains(id) {
             if bundle.has_transfer_without(|id| used_ids.contains(id)) {
-                self.repeats.record_dispute(id);
+                self.repeats.record_dispute(id, gateway);
             }
             return;
         }

@@ -64,8 +64,8 @@ pub(super) struct RepeatLoad {
 #[derive(Default)]
 struct Repeat {
     load: RepeatLoad,
-    /// Whether another gateway has found that an id is unused. The bundle then goes first, because it may be new.
-    is_disputed: bool,
+    /// The gateways that have found that an id is unused. With any, the bundle goes first, because it may be new.
+    disputers: MemberSet,
     /// The latest request, unless it has timed out: its gateway and its deadline.
     request: Option<(ValidatorIndex, u64)>,
     asked_gateways: MemberSet,
@@ -117,8 +117,22 @@ impl RepeatQueue {
         self.bundles.get(&id).is_some_and(|repeat| repeat.asked_gateways.contains(gateway))
     }
 
-    pub fn record_dispute(&mut self, id: BundleId) {
-        self.bundles.entry(id).and_modify(|repeat| repeat.is_disputed = true);
+    pub fn record_dispute(&mut self, id: BundleId, gateway: ValidatorIndex) {
+        self.bundles.entry(id).and_modify(|repeat| _ = repeat.disputers.insert(gateway));
+    }
+
+    /// Records that `gateway`, one of `gateway_count` responsive ones, has found no entry for bundle `id`. Returns
+    /// whether that refutes the list of used ids. It has no proof either, so another gateway must agree.
+    pub fn record_denial(
+        &mut self,
+        id: BundleId,
+        gateway: ValidatorIndex,
+        gateway_count: usize,
+    ) -> bool {
+        let Some(repeat) = self.bundles.get_mut(&id) else { return false };
+        repeat.disputers.insert(gateway);
+        repeat.request.take_if(|(asked, _)| *asked == gateway);
+        repeat.asked_gateways.contains(gateway) && repeat.disputers.len() >= gateway_count.min(2)
     }
 
     pub fn remove_bundle(&mut self, id: BundleId) {
@@ -161,7 +175,7 @@ impl RepeatQueue {
         }
         let mut requests = Vec::new();
         for is_disputed in [true, false] {
-            let is_due = |x: &Repeat| x.request.is_none() && x.is_disputed == is_disputed;
+            let is_due = |x: &Repeat| x.request.is_none() && x.disputers.is_empty() != is_disputed;
             for (&id, repeat) in self.bundles.iter_mut().filter(|(_, x)| is_due(x)) {
                 if idle.is_empty() {
                     return requests;
@@ -253,8 +267,17 @@ mod tests {
     #[test]
     fn disputed_bundle_goes_first() {
         let mut queue = create_queue(100);
-        queue.record_dispute(99);
+        queue.record_dispute(99, ValidatorIndex(1));
         assert_eq!(queue.poll_requests(0, &[ValidatorIndex(0)]), [(99, ValidatorIndex(0))]);
+    }
+
+    #[test]
+    fn one_gateway_cannot_refute_a_list_of_used_ids_and_another_is_asked_at_once() {
+        let (mut queue, gateways) = (create_queue(1), [0, 1, 2].map(ValidatorIndex));
+        assert_eq!(queue.poll_requests(0, &gateways), [(0, gateways[0])]);
+        assert_eq!([(); 2].map(|()| queue.record_denial(0, gateways[0], 3)), [false; 2]);
+        assert_eq!(queue.poll_requests(0, &gateways), [(0, gateways[1])]);
+        assert_eq!([2, 1].map(|index| queue.record_denial(0, gateways[index], 3)), [false, true]);
     }
 
     #[test]
