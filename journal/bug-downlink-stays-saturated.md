@@ -36,7 +36,7 @@ The tester's script then has a median of 379 ms and a p99 of 2,867, against 1,12
 The shared link stayed saturated to the end of both runs, with a median of 1.1 s and a quarter of the pushes missing. What the validator sent or repaired meanwhile was not counted.
 Through pacs.008, with 1,000 payments a second on 23 Mbit/s, the whole run had a median of 1.3 s and a p99 of 3.4 s, and the link had room again after 24 s.
 
-**With two phases the limit is missed.** 1,500 payments a second take 25 Mbit/s with pushes. The own validator's pushes, a seventh here, cross no link, and a pause reads those from others, so it needs about 29.
+**With two phases the limit was missed,** until [a later fix](bug-pause-drops-own-pushes.md). 1,500 payments a second take 25 Mbit/s with pushes. The own validator's pushes, a seventh here, cross no link, and a pause reads those from others, so it needs about 29.
 The median was under 2 s after 8 s on 38 Mbit/s, after 22 s on 34, and not within 34 s on 30. Each is one run on an overloaded machine, and the run on 34 made no progress for 10 s, which was not traced.
 
 ## Options not taken
@@ -52,4 +52,4 @@ The median was under 2 s after 8 s on 38 Mbit/s, after 22 s on 34, and not withi
 - On a tight link a withheld payload takes half a second longer, plus its read.
 - The window starts at 1 MiB, which is 1.4 s of a link of 6 Mbit/s. A bank that used 70% of that link needed 13 s to return under 2 s, where the spare capacity needs 4. Until the window has shrunk, its hedges download a payload 2.6 times: see `known_issue_hedges_fill_a_slow_link_until_the_window_has_shrunk`.
 
-**Tests.** `stream_gets_no_pushes_while_it_is_behind` and `many_small_reads_cross_a_slow_link_with_few_copies` (4.2 copies without the limit) failed without their parts of the fix. `congestion.rs` tests the states.
+**Tests.** `stream_gets_only_its_own_validators_pushes_while_it_is_behind` and `many_small_reads_cross_a_slow_link_with_few_copies` (4.2 copies without the limit) failed without their parts of the fix. `congestion.rs` tests the states.

@@ -18,7 +18,7 @@ use pelham_flow::{
     config::{ANNOUNCEMENT_LEASE_US, ANNOUNCER_COUNT, FAULT_MEMORY_US, ReadTiming},
 };
 use pelham_types::{
-    Instruction, MemberSet, Partition, ValidatorIndex,
+    AccountId, Instruction, MemberSet, Partition, ValidatorIndex,
     client_protocol::{ClientRequest, MAX_PAGE_PAYLOADS, ServerMessage},
 };
 use tokio::{
@@ -87,8 +87,9 @@ impl Prefetcher {
 }
 
 impl PushDemand {
-    fn get_partition(&self) -> Partition {
-        let partitions = self.partitions.iter().filter(|_| !self.is_paused);
+    /// The own validator's pushes cross no link between banks, so a pause would only add their bytes to it.
+    fn get_partition(&self, is_own_validator: bool) -> Partition {
+        let partitions = self.partitions.iter().filter(|_| is_own_validator || !self.is_paused);
         partitions.fold(Partition::NONE, |united, partition| united | *partition)
     }
 }
@@ -154,14 +155,15 @@ impl Reader {
         let subscribe = |partition| {
             self.connections.open_request(validator, ClientRequest::SubscribePayloads { partition })
         };
-        let mut partition = demand.borrow().get_partition();
+        let is_own = AccountId::from_genesis_validator(validator) == self.endpoint.member;
+        let mut partition = demand.borrow().get_partition(is_own);
         let mut messages = subscribe(partition).await;
         let mut reads = FuturesUnordered::new();
         loop {
             tokio::select! {
                 Some(result) = reads.next() => result?,
                 Ok(()) = demand.changed() => {
-                    let united = demand.borrow().get_partition();
+                    let united = demand.borrow().get_partition(is_own);
                     if std::mem::replace(&mut partition, united) != united {
                         messages = subscribe(united).await;
                     }

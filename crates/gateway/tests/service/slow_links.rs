@@ -19,7 +19,7 @@ use pelham_client::{
 };
 use pelham_execution::testing::EUR;
 use pelham_types::{
-    AccountId, Network, ValidatorIndex,
+    AccountId, Network, Partition, ValidatorIndex,
     client_protocol::{OBSERVER, PayloadResult, ServerMessage},
 };
 use tokio::{
@@ -236,7 +236,7 @@ async fn known_issue_hedges_fill_a_slow_link_until_the_window_has_shrunk() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stream_gets_no_pushes_while_it_is_behind() {
+async fn stream_gets_only_its_own_validators_pushes_while_it_is_behind() {
     let (fixture, link) = (start_fixture().await, Link::new(500_000.0));
     let push_count = Arc::new(AtomicUsize::new(0));
     let counter = Arc::clone(&push_count);
@@ -247,38 +247,42 @@ async fn stream_gets_no_pushes_while_it_is_behind() {
     }));
     fixture.certify_block(Vec::new());
     let creditor = create_remote_client(&fixture, [&link; 6]).await;
-    let mut stream =
-        creditor.stream_transfers(StreamOptions { include_payloads: true, ..Default::default() });
+    // One gateway serves the connections to all 6 validators, and keeps only 4 whole subscriptions.
+    let partition = Partition::new(0, 2).unwrap();
+    let options = StreamOptions { include_payloads: true, ..Default::default() };
+    let mut stream = creditor.stream_transfers(options).with_partition(partition);
     tokio::spawn(async move {
         loop {
             stream.next_page().await.unwrap();
         }
     });
     let debtor = fixture.create_client(AccountId(3));
-    let is_next_payload_pushed = async || {
+    let count_pushes_of_next_payload = async || {
         let earlier_count = push_count.load(Ordering::SeqCst);
-        drop(debtor.try_submit(Transfer::new(MEMBER, EUR, 1).with_payload("invoice")).unwrap());
+        let build_transfer = || Transfer::new(MEMBER, EUR, 1).with_payload("invoice");
+        let transfer = std::iter::repeat_with(build_transfer).find(|x| partition.contains_id(x.id));
+        drop(debtor.try_submit(transfer.unwrap()).unwrap());
         wait_until(|| !fixture.sink.bundles.lock().is_empty()).await;
         fixture.seal_queued_bundles();
         sleep(Duration::from_millis(200)).await;
-        push_count.load(Ordering::SeqCst) > earlier_count
+        push_count.load(Ordering::SeqCst) - earlier_count
     };
     let wait_for_pushes = async |expected| {
-        let wait = async { while is_next_payload_pushed().await != expected {} };
+        let wait = async { while count_pushes_of_next_payload().await != expected {} };
         let result = timeout(TIMEOUT, wait).await;
-        assert!(result.is_ok(), "a payload was never pushed = {expected}");
+        assert!(result.is_ok(), "no payload had {expected} pushes");
     };
-    wait_for_pushes(true).await;
-    // No gateway pushes these 4 MiB.
+    wait_for_pushes(6).await;
+    // No gateway pushes these. The partition has about 4 MiB of them.
     let generate_bundle = |_| {
         let mut chain = fixture.chain.lock();
         let mut bundle = chain.generate_bundle(AccountId(4), 256, PAYLOAD_BYTES);
         bundle.bundle.instructions.iter_mut().for_each(|x| x.creditor = MEMBER);
         chain.sign_bundle(AccountId(4), bundle.bundle.instructions, bundle.payloads)
     };
-    fixture.certify_block((0..8).map(generate_bundle).collect());
-    wait_for_pushes(false).await;
-    wait_for_pushes(true).await;
+    fixture.certify_block((0..16).map(generate_bundle).collect());
+    wait_for_pushes(1).await;
+    wait_for_pushes(6).await;
 }
 
 /// Reads `payload_count` payloads. Returns the number of times that each was downloaded.
