@@ -46,3 +46,8 @@ With the stalls, no payment was refused in either of two runs.
 
 **Tests.** `the_backlog_of_a_short_stall_is_served` fails with the old limit, `an_excess_that_cannot_be_refused_leaves_payments_nine_tenths_of_the_time` with the old budget, and `another_task_waits_only_for_the_scheduled_requests` without the queue.
 `paused_sockets_resume_in_their_order_and_all_once_the_queue_is_empty` covers the order.
+
+## Refusals at a cold start remain
+
+In the other runs on 120 machines the largest bank got 700 to 1,000 refusals, none of them late. One of three runs with 13 validators under attack had 784, all in the first 400 ms of the load: the initial window lasts 270 ms at 8,100/s, and the gateways had stored only 262 transfers by then.
+A larger window or grant [worsens the onset of an overload by many banks](fair-window.md), and a wait for the window would make that onset's refusals late. Neither was tried. See `known_issue_largest_bank_fills_its_initial_window_before_a_late_grant`.

@@ -174,6 +174,15 @@ mod tests {
         assert_eq!(window.get_size(7), initial_size);
     }
 
+    /// Under attack, most gateways can need 370 ms to store the first batches of a client without history.
+    #[test]
+    #[should_panic(expected = "the peak load was refused")]
+    fn known_issue_largest_bank_fills_its_initial_window_before_a_late_grant() {
+        let mut window = AdmissionWindow::new(Timing::from_round_trip(30));
+        window.advance_time(370);
+        assert!(window.get_size(7) >= 8100 * 370 / 1000, "the peak load was refused");
+    }
+
     #[test]
     fn rated_load_passes_a_network_that_is_slow_for_another_reason() {
         let (rate, max_ms) = simulate_load(300, 1000, 1900);
