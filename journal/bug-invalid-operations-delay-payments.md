@@ -13,4 +13,4 @@ A third run, whose cores also ran two test suites, had a median of 0.10 s and on
 
 **Test.** `invalid_operation_of_a_member_does_not_copy_the_configuration` counts allocations.
 
-**What stays open.** A member's 127 valid rotations each still cost a copy, once in its life. So does each rotation that is refused only because the configuration has reached 6.5 MiB.
+Valid rotations had [a later fix](bug-rotations-copy-the-configuration.md).

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pelham_types::{AccountId, Operation, OperationContext, Outcome};
+use pelham_types::{AccountId, Configuration, Operation, OperationContext, Outcome};
 
 use super::BlockContext;
 
@@ -20,19 +20,17 @@ impl<Index> BlockContext<'_, Index> {
                     || self.accounts.get_account(member).open_payment_count > 0
             },
         };
-        let Ok(mut next) = self.configuration.apply_operation(operation, &context) else {
-            return Outcome::InvalidOperation;
-        };
-        if self.has_version_5() && matches!(operation, Operation::ResetLedgerTime) {
-            next.time_reset_height = Some(self.block.round);
-        }
-        if self.has_version_5()
-            && self.configuration.cutovers.is_empty()
-            && !next.cutovers.is_empty()
+        let had_cutover = !self.configuration.cutovers.is_empty();
+        if Configuration::apply_operation_in_place(self.configuration, operation, &context).is_err()
         {
-            next.first_day_height = Some(self.block.round + 1);
+            return Outcome::InvalidOperation;
         }
-        *self.configuration = Arc::new(next);
+        if self.has_version_5() && matches!(operation, Operation::ResetLedgerTime) {
+            Arc::make_mut(self.configuration).time_reset_height = Some(self.block.round);
+        }
+        if self.has_version_5() && !had_cutover && !self.configuration.cutovers.is_empty() {
+            Arc::make_mut(self.configuration).first_day_height = Some(self.block.round + 1);
+        }
         self.extend_accounts();
         self.add_operation_terminations(operation);
         match (&mut self.rule_state, operation) {

@@ -2,13 +2,14 @@
 
 use std::{fmt, sync::OnceLock};
 
-use super::{ConfigurationParts, PartHash, name_index::NameIndex};
+use super::{ConfigurationParts, PartHash, encoding::EncodedSize, name_index::NameIndex};
 
 /// No part of the value of a [`Configuration`](super::Configuration): a clone starts without any.
 /// Whoever changes a configuration after a use must replace this by the default.
 #[derive(Default)]
 pub struct ConfigurationCaches {
     pub(super) name_index: OnceLock<NameIndex>,
+    pub(super) encoded_size: OnceLock<EncodedSize>,
     pub(super) parts: OnceLock<(ConfigurationParts, Vec<PartHash>)>,
 }
 

@@ -6,11 +6,12 @@ use pelham_crypto::{
     signature::{PublicKey, VerifyingKey},
 };
 
-use super::{Account, AccountStatus, Configuration, KeyRecord};
+use super::{
+    Account, AccountStatus, Configuration, KeyRecord, member_operations::MAX_SELF_ROTATED_KEYS,
+};
 use crate::{
     AccountId, Administrators, BlockId, BlockVersion, CommitteeError, GenesisError, Height,
     IdElements, MAX_ACCOUNTS, MAX_OPERATOR_KEYS, MemberIdentity, Operation, RuleActivationError,
-    encryption_keys::check_encryption_keys,
     genesis::{check_currencies, check_operators, check_range, check_timing},
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
@@ -19,8 +20,6 @@ use crate::{
 const MAX_LEGACY_ACCOUNTS: u64 = 2048;
 /// The highest limit on one member's open payments.
 const MAX_OPEN_PAYMENT_LIMIT: u64 = 1 << 20;
-/// A member with this many keys in its history can no longer rotate without the operators.
-const MAX_SELF_ROTATED_KEYS: usize = 128;
 /// The longest key history. A key's index fits in a `u16`.
 const MAX_KEYS: u64 = 4096;
 /// The longest name, BIC or clearing id: 140 characters of 4 bytes.
@@ -29,7 +28,7 @@ pub(super) const MAX_NAME_BYTES: u64 = 560;
 const MAX_STATE_BYTES: usize = 6 << 20;
 /// The most bytes of the configuration after a new client key. Clients read 8 MiB, and the rest
 /// covers the operator keys, two committees and the revocations, which are never refused.
-const MAX_CONFIGURATION_BYTES: usize = 13 << 19;
+pub(super) const MAX_CONFIGURATION_BYTES: usize = 13 << 19;
 
 /// What an operation's effect depends on, besides the configuration.
 pub struct OperationContext<'a> {
@@ -111,10 +110,16 @@ impl Configuration {
         operation: &Operation,
         context: &OperationContext,
     ) -> Result<Self> {
-        self.check_member_operation(operation, context)?;
+        let member_change = self.check_member_operation(operation, context)?;
         let mut next = Self { height: context.height, ..self.clone() };
+        if let Some(change) = member_change {
+            next.apply_member_change(change, context);
+            return Ok(next);
+        }
         match operation.get_base() {
-            Operation::RotateKey { key, .. } => next.replace_key(context.debtor, Some(*key))?,
+            Operation::RotateKey { .. }
+            | Operation::RegisterIdElements(_)
+            | Operation::Extension { .. } => unreachable!("any member may send these"),
             Operation::ReplaceKey { member, key } => next.replace_key(*member, *key)?,
             Operation::AddMember { identity, key } => _ = next.add_member(identity, *key)?,
             Operation::AddRegisteredMember { identity, key, id_element } => {
@@ -124,10 +129,6 @@ impl Configuration {
                 }
                 next.add_member(identity, *key)?.id_elements =
                     IdElements::from_fn(|_| Some(*id_element));
-            }
-            &Operation::RegisterIdElements(id_elements) => {
-                let account = next.get_open_account(context.debtor)?;
-                account.id_elements = account.id_elements.merge_missing(id_elements);
             }
             Operation::RenameMember { member, identity } => {
                 next.rename_member(*member, identity)?
@@ -214,7 +215,6 @@ impl Configuration {
                 )?;
                 next.rule_version = activation.rule_version;
             }
-            Operation::Extension { .. } => {}
             &Operation::SetTiming(timing) => {
                 check_timing(timing)?;
                 next.timing = Some(timing);
@@ -251,41 +251,6 @@ impl Configuration {
         Ok(next)
     }
 
-    /// Fails if `operation` is of a kind that any member may send, and is invalid. Its weight does not cover a
-    /// copy of the configuration, so only a valid one may cause that, and each member has a limited number.
-    fn check_member_operation(&self, operation: &Operation, context: &OperationContext) -> Result {
-        let account = (self.get_account(context.debtor))
-            .filter(|account| account.status != AccountStatus::Removed)
-            .ok_or(OperationError::UnknownMember(context.debtor));
-        let added_key = match operation.get_base() {
-            Operation::RotateKey { key, possession } => {
-                if account?.keys.0.len() >= MAX_SELF_ROTATED_KEYS {
-                    return Err(OperationError::TooManyRotations);
-                }
-                let message = Operation::hash_possession(&context.network_id, context.debtor);
-                if !VerifyingKey::new(key).is_ok_and(|key| key.verify(&message, possession)) {
-                    return Err(OperationError::InvalidPossession);
-                }
-                Some(self.create_key_record(*key)?.key)
-            }
-            &Operation::RegisterIdElements(id_elements) => {
-                let registered = account?.id_elements;
-                if registered.merge_missing(id_elements) == registered {
-                    return Err(OperationError::AlreadyRegistered(context.debtor));
-                }
-                None
-            }
-            &Operation::Extension { code, .. } => {
-                return Err(OperationError::UnknownOperation(code));
-            }
-            _ => return Ok(()),
-        };
-        let Operation::WithEncryptionKeys { encryption_keys, .. } = operation else {
-            return Ok(());
-        };
-        check_encryption_keys(encryption_keys, |key| Some(*key) == added_key)
-    }
-
     /// Fails if `operation`, whose result this is, has passed the limit for its kind.
     fn check_size(&self, operation: &Operation) -> Result {
         let (balance_count, max_bytes) = match operation.get_base() {
@@ -301,15 +266,12 @@ impl Configuration {
             Operation::ChangeDirectory { added, .. } if !added.is_empty() => {
                 (self.members.len() * self.currencies.len(), MAX_STATE_BYTES)
             }
-            Operation::RotateKey { .. }
-            | Operation::ReplaceKey { key: Some(_), .. }
+            Operation::ReplaceKey { key: Some(_), .. }
             | Operation::SetAdministrators { administrators: Some(_), .. }
             | Operation::SetOpenPaymentLimit { limit: Some(_), .. } => (0, MAX_CONFIGURATION_BYTES),
             _ => return Ok(()),
         };
-        let size_bytes = crate::wire::to_bytes(self).len() + size_of::<i64>() * balance_count;
-        let error = OperationError::TooLarge { size_bytes, max_bytes };
-        (size_bytes <= max_bytes).then_some(()).ok_or(error)
+        check_size_bytes(self.count_encoded_bytes() + size_of::<i64>() * balance_count, max_bytes)
     }
 
     fn get_open_account(&mut self, member: AccountId) -> Result<&mut Account> {
@@ -319,7 +281,7 @@ impl Configuration {
     }
 
     /// A key is never used twice. Otherwise bundles that a thief signed could become valid again.
-    fn create_key_record(&self, key: PublicKey) -> Result<KeyRecord> {
+    pub(super) fn create_key_record(&self, key: PublicKey) -> Result<KeyRecord> {
         VerifyingKey::new(&key).map_err(|_| OperationError::InvalidKey(key))?;
         match self.find_key(&key) {
             Some(_) => Err(OperationError::KeyInUse(key)),
@@ -343,12 +305,9 @@ impl Configuration {
     fn replace_key(&mut self, member: AccountId, key: Option<PublicKey>) -> Result {
         let record = key.map(|key| self.create_key_record(key)).transpose()?;
         let height = self.height;
-        let records = &mut self.get_open_account(member)?.keys.0;
-        if let Some(last) = records.last_mut() {
-            last.revoked_height.get_or_insert(height);
-        }
-        records.extend(record);
-        Ok(check_range("the number of keys", records.len() as u64, 1, MAX_KEYS)?)
+        let keys = &mut self.get_open_account(member)?.keys;
+        keys.replace_key(height, record);
+        Ok(check_range("the number of keys", keys.0.len() as u64, 1, MAX_KEYS)?)
     }
 
     fn change_operator_keys(&mut self, added: &[PublicKey], revoked: &[PublicKey]) -> Result {
@@ -429,6 +388,11 @@ impl Account {
             clearing_id: clearing_id.clone().or_else(|| self.clearing_id.clone()),
         }
     }
+}
+
+pub(super) fn check_size_bytes(size_bytes: usize, max_bytes: usize) -> Result {
+    let error = OperationError::TooLarge { size_bytes, max_bytes };
+    (size_bytes <= max_bytes).then_some(()).ok_or(error)
 }
 
 pub(super) fn check_name_lengths(

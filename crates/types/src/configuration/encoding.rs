@@ -9,8 +9,9 @@
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pelham_crypto::signature::PublicKey;
 
-use super::{Account, Configuration, Cutover, Directory};
+use super::{Account, Configuration, Cutover, Directory, KeyHistory};
 use crate::{
     AccountId, Administrators, EncryptionKeys, FIRST_RULE_VERSION, Height, IdElements, RuleVersion,
 };
@@ -32,7 +33,47 @@ enum Extension {
     FirstDayHeight(Height),
 }
 
+/// The length of an encoding, and whether it starts with [`EXTENDED_PREFIX`].
+#[derive(Clone, Copy)]
+pub(super) struct EncodedSize {
+    pub size_bytes: usize,
+    is_extended: bool,
+}
+
 impl Configuration {
+    pub(super) fn count_encoded_bytes(&self) -> usize {
+        borsh::object_length(self).expect("every configuration has an encoding")
+    }
+
+    /// Returns the size after a new key in `keys`. Only the first call takes time for each account.
+    pub(super) fn compute_size_with_key(
+        &self,
+        keys: &KeyHistory,
+        has_encryption_key: bool,
+    ) -> EncodedSize {
+        const TAG_BYTES: usize = 1;
+        const LENGTH_BYTES: usize = size_of::<u32>();
+        let EncodedSize { mut size_bytes, is_extended } =
+            *self.caches.encoded_size.get_or_init(|| EncodedSize {
+                size_bytes: self.count_encoded_bytes(),
+                is_extended: !self.list_extensions().is_empty(),
+            });
+        size_bytes += size_of::<PublicKey>() + size_of::<Height>() + TAG_BYTES;
+        if keys.0.last().is_some_and(|record| record.revoked_height.is_none()) {
+            size_bytes += size_of::<Height>();
+        }
+        if has_encryption_key {
+            size_bytes += 2 * size_of::<PublicKey>();
+            if self.encryption_keys.is_empty() {
+                size_bytes += TAG_BYTES + LENGTH_BYTES;
+            }
+            if !is_extended {
+                size_bytes += EXTENDED_PREFIX.len() + LENGTH_BYTES;
+            }
+        }
+        EncodedSize { size_bytes, is_extended: is_extended || has_encryption_key }
+    }
+
     /// Returns the fields that differ from their defaults, in the order of the variants.
     fn list_extensions(&self) -> Vec<Extension> {
         let extensions = [

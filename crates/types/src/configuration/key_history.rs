@@ -33,6 +33,14 @@ impl KeyHistory {
         Self(keys.into_iter().map(build_record).collect())
     }
 
+    /// Revokes a member's current key at `height`, if it has one, and appends `record`.
+    pub(super) fn replace_key(&mut self, height: Height, record: Option<KeyRecord>) {
+        if let Some(last) = self.0.last_mut() {
+            last.revoked_height.get_or_insert(height);
+        }
+        self.0.extend(record);
+    }
+
     /// Returns all keys, oldest first. A key's index never changes.
     pub fn get_records(&self) -> &[KeyRecord] {
         &self.0

@@ -11,6 +11,7 @@ mod changes;
 mod directory;
 mod encoding;
 mod key_history;
+mod member_operations;
 mod name_index;
 mod new_members;
 mod parts;

@@ -29,6 +29,7 @@ impl Configuration {
         if let Some(index) = self.caches.name_index.get_mut() {
             index.add_account(AccountId(self.members.len() as u16), &account);
         }
+        self.caches.encoded_size.take();
         self.caches.parts.take();
         self.members.push(account);
     }
