@@ -4,7 +4,7 @@ use std::{num::NonZeroU64, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pelham_types::{
-    ProposedAction, TransferId, ValidatorIndex,
+    AccountId, ProposedAction, TransferId, ValidatorIndex,
     client_protocol::{ClientRequest, ServerMessage},
     wire,
 };
@@ -32,7 +32,7 @@ pub(crate) async fn submit_action(
         let submission = (submission_time.await, nonce);
         let (mut attempts, mut hedge_timer) = (FuturesUnordered::new(), interval(HEDGE_INTERVAL));
         let mut gateways = endpoint.validator_order.iter().copied().cycle();
-        let mut lookup = pin!(wait_for_lookup(reader, id));
+        let mut lookup = pin!(wait_for_lookup(reader, endpoint.member, id));
         loop {
             tokio::select! {
                 entry = &mut lookup => return entry,
@@ -55,10 +55,14 @@ pub(crate) async fn submit_action(
 
 /// An action may revoke the key that signed it. Gateways then refuse each further copy, and only a
 /// look-up with the next key finds its entry.
-async fn wait_for_lookup(reader: &Arc<Reader>, id: TransferId) -> CertifiedEntry {
+async fn wait_for_lookup(
+    reader: &Arc<Reader>,
+    member: AccountId,
+    id: TransferId,
+) -> CertifiedEntry {
     loop {
         sleep(LOOKUP_INTERVAL).await;
-        if let Ok(Lookup::Found(entry)) = Box::pin(reader.lookup_own_transfer(id, 0)).await {
+        if let Ok(Lookup::Found(entry)) = Box::pin(reader.lookup_in_batch(member, id, 0)).await {
             return entry;
         }
     }

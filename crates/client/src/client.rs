@@ -368,8 +368,10 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Lookup, ReadError> {
         let (debtor, known) = (debtor.into(), self.apply_known_height(options));
-        if debtor == self.get_member() && options == ReadOptions::default() {
-            return self.reader.lookup_own_transfer(id, known.min_height).await;
+        let known_height =
+            self.reader.get_min_height(self.apply_known_height(ReadOptions::default()));
+        if options.validator.is_none() && options.min_height <= known_height {
+            return self.reader.lookup_in_batch(debtor, id, known.min_height).await;
         }
         Box::pin(self.reader.lookup_transfer(debtor, id, known)).await
     }

@@ -5,13 +5,14 @@
 //! memory of a client that does not read.
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use pelham_sync::{PayloadLocation, Permit};
 use pelham_types::{
-    AccountId, EntrySelection, Height,
+    AccountId, EntrySelection, Height, TransferId,
     client_protocol::{
         BlockEntries, ClientRequest, Cursor, HEIGHT_WAIT, MAX_LOST_RANGES, MAX_PADDING_BYTES,
         MAX_PAGE_BLOCKS, MAX_PAGE_ENTRIES, MAX_PAGE_PAYLOAD_BYTES, MAX_PAGE_PAYLOADS,
@@ -139,13 +140,11 @@ impl Gateway {
                 let receipt = self.store.get_receipt(debtor, id).map_err(report_store_error)?;
                 ServerMessage::Lookup { receipt: receipt.map(Box::new), certified_height }
             }
-            ClientRequest::Presence { ids, .. } if ids.len() > MAX_PRESENCE_IDS => {
+            ClientRequest::Presence { keys, .. } if keys.len() > MAX_PRESENCE_IDS => {
                 return Err(Refusal::Invalid(format!("more than {MAX_PRESENCE_IDS} ids")));
             }
-            ClientRequest::Presence { ids, .. } => {
-                let sequences =
-                    self.store.find_sequences(member, &ids).map_err(report_store_error)?;
-                let has_entry = sequences.iter().map(Option::is_some).collect();
+            ClientRequest::Presence { keys, .. } => {
+                let has_entry = self.find_sequences(&keys)?.iter().map(Option::is_some).collect();
                 ServerMessage::Presence { has_entry, certified_height }
             }
             ClientRequest::MemberPresence { ids, member_count, .. } => {
@@ -193,6 +192,9 @@ impl Gateway {
             ClientRequest::AccountEntries { from, partition, include_outgoing, .. } => {
                 let selection = EntrySelection { account: member, partition, include_outgoing };
                 self.read_account_page(selection, from)?
+            }
+            ClientRequest::EntriesByKey { keys, .. } => {
+                ServerMessage::EntriesAt(self.read_entries_by_key(&keys)?)
             }
             ClientRequest::EntriesAt { cursors } => {
                 ServerMessage::EntriesAt(self.read_entries_at(&cursors)?)
@@ -245,6 +247,37 @@ impl Gateway {
             Some(page) => ServerMessage::AccountEntries(Box::new(page)),
             None => ServerMessage::Entries(self.read_page(from, last_height)?),
         })
+    }
+
+    /// Returns the sequence number of the certified entry of each of `keys`. Blocks.
+    fn find_sequences(
+        &self,
+        keys: &[(AccountId, TransferId)],
+    ) -> Result<Vec<Option<u64>>, Refusal> {
+        let mut sequences = Vec::with_capacity(keys.len());
+        for group in keys.chunk_by(|first, second| first.0 == second.0) {
+            let ids = Vec::from_iter(group.iter().map(|(_, id)| *id));
+            sequences
+                .extend(self.store.find_sequences(group[0].0, &ids).map_err(report_store_error)?);
+        }
+        Ok(sequences)
+    }
+
+    /// Returns the oldest entries of `keys`, by block. The look-up of one id reports why a block is unreadable. Blocks.
+    fn read_entries_by_key(
+        &self,
+        keys: &[(AccountId, TransferId)],
+    ) -> Result<Vec<BlockEntries>, Refusal> {
+        let sequences = BTreeSet::from_iter(self.find_sequences(keys)?.into_iter().flatten());
+        let (mut sequences, mut blocks) = (Vec::from_iter(sequences), Vec::new());
+        while !sequences.is_empty()
+            && blocks.len() < MAX_SELECTED_HEIGHTS
+            && let Ok((entries, entry_count)) = self.store.prove_leading_entries(&sequences)
+        {
+            sequences.drain(..entry_count);
+            blocks.push(entries);
+        }
+        Ok(blocks)
     }
 
     /// Returns the entries at `cursors`, by block. Blocks.
@@ -354,6 +387,7 @@ fn get_required_height(request: &ClientRequest) -> Height {
     match request {
         ClientRequest::Lookup { min_height, .. }
         | ClientRequest::Presence { min_height, .. }
+        | ClientRequest::EntriesByKey { min_height, .. }
         | ClientRequest::MemberPresence { min_height, .. }
         | ClientRequest::Account { min_height, .. }
         | ClientRequest::Configuration { min_height, .. } => *min_height,

@@ -40,7 +40,7 @@ use crate::{
     stall::WaitCounter,
 };
 
-/// The most concurrent look-ups of the member's own ids in one submission. The client combines them.
+/// The most concurrent look-ups of ids in one submission. The client combines them.
 const MAX_PENDING_LOOKUPS: usize = 2048;
 /// Any other read counts as this many.
 pub(crate) const READ_WEIGHT: u32 = 16;
@@ -48,8 +48,7 @@ pub(crate) const READ_WEIGHT: u32 = 16;
 const BLOCK_WEIGHT: u32 = 128;
 /// The most conflicts of one list of transfers whose payments are read at a time.
 const MAX_CONCURRENT_CONFLICTS: usize = 512;
-/// The most concurrent look-ups that confirm open payments after their waits, and the timeout of each.
-const MAX_LATE_LOOKUPS: usize = 128;
+/// The timeout of a look-up that confirms an open payment after its wait.
 const LATE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest wait for the ledger's time to reach a start that the local clock has passed.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
@@ -225,7 +224,7 @@ impl Submission {
         self.reads.get_or_init(|| {
             Box::new(ReadState {
                 permits: Semaphore::new(MAX_PENDING_LOOKUPS),
-                late_permits: Semaphore::new(MAX_LATE_LOOKUPS),
+                late_permits: Semaphore::new(MAX_PENDING_LOOKUPS),
                 content_queue: ContentQueue::default(),
                 block_ids: Mutex::default(),
                 recent_header: Default::default(),
@@ -246,7 +245,7 @@ impl Submission {
         self.started_at.elapsed()
     }
 
-    /// Returns the cost of the reads so far: 1 for a look-up of an own id, 128 for a whole block, and
+    /// Returns the cost of the reads so far: 1 for a look-up of an id, 128 for a whole block, and
     /// 16 for any other read, such as a batch of payloads.
     pub fn get_read_cost(&self) -> u64 {
         self.read_cost.load(Ordering::Relaxed)
@@ -560,9 +559,8 @@ impl Ledger for Submission {
             return Ok(Some(entry));
         }
         let options = ReadOptions { min_height, ..ReadOptions::default() };
-        let weight = if (debtor, min_height) == (self.get_member(), 0) { 1 } else { READ_WEIGHT };
         let read = || self.get_client().lookup_transfer(debtor, id, options);
-        Ok(match self.run_read(weight, read).await? {
+        Ok(match self.run_read(1, read).await? {
             Lookup::Found(entry) => Some(entry),
             Lookup::Absent { .. } => None,
         })

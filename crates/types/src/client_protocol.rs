@@ -37,7 +37,7 @@ pub const MAX_PAGE_BLOCKS: usize = 256;
 pub const MAX_PAGE_ENTRIES: usize = 16 * 1024;
 /// The most ids in one [`ClientRequest::Presence`].
 pub const MAX_PRESENCE_IDS: usize = 1024;
-/// The most cursors in one [`ClientRequest::EntriesAt`].
+/// The most cursors in one [`ClientRequest::EntriesAt`], and keys in one [`ClientRequest::EntriesByKey`].
 pub const MAX_SELECTED_ENTRIES: usize = 512;
 /// The most heights among them. Each can have a chain of headers to its certificate.
 pub const MAX_SELECTED_HEIGHTS: usize = 16;
@@ -149,10 +149,10 @@ pub enum ClientRequest {
         partition: crate::Partition,
         include_outgoing: bool,
     },
-    /// Asks which of the member's `ids` have a certified entry.
+    /// Asks which of `keys`, each a debtor and an id, have a certified entry.
     Presence {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
-        ids: Vec<TransferId>,
+        keys: Vec<(AccountId, TransferId)>,
         min_height: Height,
     },
     /// After `SubscribePayloads`, asks for `Announcement`s for 1 s. Answered by an empty one.
@@ -199,6 +199,13 @@ pub enum ClientRequest {
     },
     /// Asks for the heights whose payloads the validator cannot help to provide after a loss of data.
     LostHeights,
+    /// Asks for the certified entries of `keys`. Answered by `EntriesAt`, with those in the oldest
+    /// [`MAX_SELECTED_HEIGHTS`] blocks, or in fewer if one cannot be read.
+    EntriesByKey {
+        #[borsh(deserialize_with = "crate::wire::read_list::<MAX_SELECTED_ENTRIES, _>")]
+        keys: Vec<(AccountId, TransferId)>,
+        min_height: Height,
+    },
 }
 
 fn read_ledger_request(reader: &mut impl io::Read) -> io::Result<Box<PeerRequest>> {
@@ -369,7 +376,7 @@ pub enum ServerMessage {
         #[borsh(deserialize_with = "crate::wire::read_list::<MAX_DECODED_ITEMS, _>")]
         Vec<TransferId>,
     ),
-    /// Answers `EntriesAt`, with one item for each height.
+    /// Answers `EntriesAt` and `EntriesByKey`, with one item for each height.
     EntriesAt(Vec<BlockEntries>),
     /// Answers `LostHeights`. It may omit heights, and has none because of an archive's outage.
     LostHeights(

@@ -51,8 +51,8 @@ async fn serve_old_state(
                     {
                         ServerMessage::Configuration(certified.build_delta(&known_parts).into())
                     }
-                    ClientRequest::Presence { ids, min_height } => ServerMessage::Presence {
-                        has_entry: vec![false; ids.len()],
+                    ClientRequest::Presence { keys, min_height } => ServerMessage::Presence {
+                        has_entry: vec![false; keys.len()],
                         certified_height: min_height,
                     },
                     _ => continue,

@@ -71,26 +71,36 @@ impl Reader {
         cursors: &[Cursor],
         response: ServerMessage,
     ) -> Result<Vec<CertifiedEntry>, InvalidResponse> {
+        let entries = self.verify_selected_entries(cursors.len(), response).await?;
+        let is_valid = entries.iter().map(CertifiedEntry::get_cursor).eq(cursors.iter().copied());
+        is_valid.then_some(entries).ok_or(InvalidResponse::Mismatch)
+    }
+
+    /// Returns the proved entries of an `EntriesAt` that has at most `max_count`.
+    pub(super) async fn verify_selected_entries(
+        &self,
+        max_count: usize,
+        response: ServerMessage,
+    ) -> Result<Vec<CertifiedEntry>, InvalidResponse> {
         let ServerMessage::EntriesAt(mut blocks) = response else {
             return Err(InvalidResponse::Mismatch);
         };
         let ranges = blocks.iter().flat_map(|block| &block.ranges);
         if blocks.len() > MAX_SELECTED_HEIGHTS
-            || ranges.clone().count() > cursors.len()
-            || ranges.map(|range| range.entries.len()).sum::<usize>() != cursors.len()
+            || ranges.clone().count() > max_count
+            || ranges.map(|range| range.entries.len()).sum::<usize>() > max_count
         {
             return Err(InvalidResponse::Mismatch);
         }
         let checks = Vec::from_iter(blocks.iter().map(|block| self.verify_header(&block.proof)));
         try_join_all(checks).await?;
-        let mut entries = Vec::with_capacity(cursors.len());
+        let mut entries = Vec::with_capacity(max_count);
         for block in &mut blocks {
             for range in block.ranges.drain(..) {
                 entries.extend(ProvedRange::new(&block.proof, range)?.select_entries(|_| true));
             }
         }
-        let is_valid = entries.iter().map(CertifiedEntry::get_cursor).eq(cursors.iter().copied());
-        is_valid.then_some(entries).ok_or(InvalidResponse::Mismatch)
+        Ok(entries)
     }
 }
 

@@ -1,15 +1,18 @@
 //! Look-ups of transfer ids.
 //!
 //! An absence needs answers from f + 2k + 1 validators, and most ids that a bank checks are absent.
-//! So one request asks about many of the member's own ids, and only those that have an entry cost a
-//! look-up of their own. A search for an id among all members uses the same batches.
+//! So one request asks about many ids, and another reads the entries of those that have one. A search for an
+//! id among all members uses the same batches.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{collections::HashMap, future::ready, sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use pelham_types::{
     AccountId, EntryRange, FaultBounds, Height, Receipt, TransferId, ValidatorIndex,
-    client_protocol::{ClientRequest, MAX_PRESENCE_IDS, MAX_PRESENCE_PAIRS, ServerMessage},
+    client_protocol::{
+        ClientRequest, MAX_PRESENCE_IDS, MAX_PRESENCE_PAIRS, MAX_SELECTED_ENTRIES, ServerMessage,
+    },
 };
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -19,13 +22,14 @@ use tokio::{
 use super::{
     ClaimRule, Lookup, ReadOptions, Reader, count_required_claims, fetch::InvalidResponse,
 };
-use crate::{ReadError, proof::ProvedRange};
+use crate::{CertifiedEntry, ReadError, proof::ProvedRange};
 
 /// The time for which a batch collects ids.
 const COLLECTION_TIME: Duration = Duration::from_millis(10);
-/// Up to this many concurrent look-ups first ask one validator for a receipt.
+/// Up to this many concurrent look-ups first ask for a receipt.
 const MAX_DIRECT_LOOKUPS: usize = 32;
-/// The most concurrent look-ups of ids that a batch has found.
+/// The most concurrent requests for the entries that batches have found. It is below the reads that a gateway
+/// takes from one member.
 const MAX_RECEIPT_LOOKUPS: usize = 64;
 
 /// The validators whose claims of an absence count were the current ones at most this long ago.
@@ -35,17 +39,22 @@ const MIN_POLL_AGE: Duration = Duration::from_nanos(1);
 
 /// Receives for each debtor of its scope the height up to which an id is absent, or `None` if it has an entry.
 type Waiter = oneshot::Sender<Result<Vec<Option<Height>>, ReadError>>;
+/// Receives an entry that a batch has found. Without one, its look-up continues alone.
+type EntryWaiter = oneshot::Sender<CertifiedEntry>;
 
 /// The debtors among whose entries a batch searches its ids.
 #[derive(Clone, Copy)]
 enum LookupScope {
-    OwnMember,
+    OneDebtor,
+    /// The debtors of the queries are ignored.
     AllMembers,
 }
 
 pub(super) struct LookupBatcher {
     /// One for each [`LookupScope`]. A task is about to take the ids exactly if there are any.
-    queues: [Mutex<Vec<(TransferId, Height, Waiter)>>; 2],
+    queues: [Mutex<Vec<(LookupQuery, Waiter)>>; 2],
+    /// The same for the ids that have an entry.
+    entry_queue: Mutex<Vec<(LookupQuery, EntryWaiter)>>,
     direct_permits: Semaphore,
     receipt_permits: Semaphore,
 }
@@ -68,7 +77,12 @@ impl Default for LookupBatcher {
     fn default() -> Self {
         let [direct_permits, receipt_permits] =
             [MAX_DIRECT_LOOKUPS, MAX_RECEIPT_LOOKUPS].map(Semaphore::new);
-        Self { queues: Default::default(), direct_permits, receipt_permits }
+        Self {
+            queues: Default::default(),
+            entry_queue: Mutex::default(),
+            direct_permits,
+            receipt_permits,
+        }
     }
 }
 
@@ -150,36 +164,92 @@ impl Reader {
         Ok(Lookup::Absent { height: lowest_height })
     }
 
-    /// Like [`Self::lookup_transfer`] for one of the member's ids. `min_height` must be certified,
+    /// Like [`Self::lookup_transfer`], but concurrent calls share their requests. `min_height` must be certified,
     /// because the other ids of the batch wait for it too.
-    pub async fn lookup_own_transfer(
+    pub async fn lookup_in_batch(
         self: &Arc<Self>,
+        debtor: AccountId,
         id: TransferId,
         min_height: Height,
     ) -> Result<Lookup, ReadError> {
         let lookup = async {
             let batcher = &self.lookup_batcher;
-            let options = ReadOptions { min_height, ..ReadOptions::default() };
+            let min_height = self.get_min_height(ReadOptions { min_height, validator: None });
+            let query = LookupQuery { debtor, id, min_height };
             if let Ok(_permit) = batcher.direct_permits.try_acquire() {
-                let min_height = self.get_min_height(options);
-                let query = LookupQuery { debtor: self.endpoint.member, id, min_height };
+                // Only the member's own ids are mostly absent.
+                if debtor != self.endpoint.member {
+                    return Box::pin(self.confirm_lookup(query)).await;
+                }
                 if let found @ Lookup::Found(_) =
                     Box::pin(self.run_lookup(query, None, ClaimRule::from_one_claim())).await?
                 {
                     return Ok(found);
                 }
             }
-            if let Some(height) =
-                self.wait_for_batch(LookupScope::OwnMember, id, min_height).await?[0]
-            {
+            if let Some(height) = self.wait_for_batch(LookupScope::OneDebtor, query).await?[0] {
                 return Ok(Lookup::Absent { height });
             }
+            if let Ok(entry) = self.queue_entry_read(query).await {
+                return Ok(Lookup::Found(entry));
+            }
             let _permit = batcher.receipt_permits.acquire().await;
-            Box::pin(self.lookup_transfer(self.endpoint.member, id, options)).await
+            Box::pin(self.confirm_lookup(query)).await
         };
         let cause = "too few validators answered, or too many look-ups are pending";
         let result = timeout_at(self.get_deadline() + COLLECTION_TIME * 2, lookup).await;
         result.map_err(|_| self.build_timeout_error(cause))?
+    }
+
+    fn queue_entry_read(self: &Arc<Self>, query: LookupQuery) -> oneshot::Receiver<CertifiedEntry> {
+        let (waiter, entry) = oneshot::channel();
+        let mut queue = self.lookup_batcher.entry_queue.lock();
+        if queue.is_empty() {
+            let reader = Arc::clone(self);
+            tokio::spawn(async move {
+                sleep(COLLECTION_TIME).await;
+                let queue = std::mem::take(&mut *reader.lookup_batcher.entry_queue.lock());
+                reader.read_entries(queue).await;
+            });
+        }
+        queue.push((query, waiter));
+        entry
+    }
+
+    /// Sends each waiter its entry, or drops it. A response may omit entries, and the rest is then read in two
+    /// halves. So a validator that omits all doubles the requests of separate look-ups, and no more.
+    async fn read_entries(&self, mut batch: Vec<(LookupQuery, EntryWaiter)>) {
+        if (2..=MAX_SELECTED_ENTRIES).contains(&batch.len()) {
+            let _permit = self.lookup_batcher.receipt_permits.acquire().await;
+            batch.retain(|(_, waiter)| !waiter.is_closed());
+            let keys = Vec::from_iter(batch.iter().map(|(query, _)| (query.debtor, query.id)));
+            let Some(min_height) = batch.iter().map(|(query, _)| query.min_height).max() else {
+                return;
+            };
+            let verify = |response| self.verify_entries(keys.len(), response);
+            let request = ClientRequest::EntriesByKey { keys: keys.clone(), min_height };
+            let Ok(entries) = self.start_fetch(request, None).next_answer(1, verify).await else {
+                return;
+            };
+            let get_key = |query: &LookupQuery| (query.debtor, query.id);
+            for (query, waiter) in batch.extract_if(.., |x| entries.contains_key(&get_key(&x.0))) {
+                drop(waiter.send(entries[&get_key(&query)].clone()));
+            }
+        }
+        if batch.len() > 1 {
+            let halves = [batch.split_off(batch.len() / 2), batch];
+            join_all(halves.map(|half| Box::pin(self.read_entries(half)))).await;
+        }
+    }
+
+    /// Returns the proved entries of `response` by their keys.
+    async fn verify_entries(
+        &self,
+        max_count: usize,
+        response: ServerMessage,
+    ) -> Result<HashMap<(AccountId, TransferId), CertifiedEntry>, InvalidResponse> {
+        let entries = self.verify_selected_entries(max_count, response).await?;
+        Ok(entries.into_iter().map(|entry| (entry.get_entry().get_key(), entry)).collect())
     }
 
     /// Returns whether the member's `id` has an entry, without reading that entry.
@@ -188,7 +258,7 @@ impl Reader {
         id: TransferId,
         min_height: Height,
     ) -> Result<bool, ReadError> {
-        Ok(self.find_absences(LookupScope::OwnMember, id, min_height).await?[0].is_none())
+        Ok(self.find_absences(LookupScope::OneDebtor, id, min_height).await?[0].is_none())
     }
 
     /// Returns the members that have an entry with `id`, without reading those entries.
@@ -208,15 +278,15 @@ impl Reader {
         min_height: Height,
     ) -> Result<Vec<Option<Height>>, ReadError> {
         let deadline = self.get_deadline() + COLLECTION_TIME * 2;
-        let result = timeout_at(deadline, self.wait_for_batch(scope, id, min_height)).await;
+        let query = LookupQuery { debtor: self.endpoint.member, id, min_height };
+        let result = timeout_at(deadline, self.wait_for_batch(scope, query)).await;
         result.map_err(|_| self.build_timeout_error("too few validators answered"))?
     }
 
     async fn wait_for_batch(
         self: &Arc<Self>,
         scope: LookupScope,
-        id: TransferId,
-        min_height: Height,
+        query: LookupQuery,
     ) -> Result<Vec<Option<Height>>, ReadError> {
         let (waiter, verdict) = oneshot::channel();
         {
@@ -224,7 +294,7 @@ impl Reader {
             if queue.is_empty() {
                 tokio::spawn(Arc::clone(self).run_batches(scope));
             }
-            queue.push((id, min_height, waiter));
+            queue.push((query, waiter));
         }
         verdict.await.unwrap_or_else(|_| Err(self.build_timeout_error("the runtime is stopping")))
     }
@@ -233,27 +303,30 @@ impl Reader {
         sleep(COLLECTION_TIME).await;
         let mut queue = std::mem::take(&mut *self.lookup_batcher.queues[scope as usize].lock());
         let width = match scope {
-            LookupScope::OwnMember => 1,
+            LookupScope::OneDebtor => 1,
             LookupScope::AllMembers => self.endpoint.get_configuration().members.len(),
         };
         let max_id_count = (MAX_PRESENCE_PAIRS / width).clamp(1, MAX_PRESENCE_IDS);
         while !queue.is_empty() {
             let batch = queue.split_off(queue.len().saturating_sub(max_id_count));
-            let min_height = batch.iter().map(|item| item.1).max().unwrap_or(0);
+            let min_height = batch.iter().map(|(query, _)| query.min_height).max().unwrap_or(0);
             let min_height = self.get_min_height(ReadOptions { min_height, validator: None });
-            let ids = batch.iter().map(|item| item.0).collect();
+            let keys = batch.iter().map(|(query, _)| (query.debtor, query.id));
             let request = match scope {
-                LookupScope::OwnMember => ClientRequest::Presence { ids, min_height },
+                LookupScope::OneDebtor => {
+                    ClientRequest::Presence { keys: keys.collect(), min_height }
+                }
                 LookupScope::AllMembers => {
+                    let ids = keys.map(|(_, id)| id).collect();
                     ClientRequest::MemberPresence { ids, member_count: width as u16, min_height }
                 }
             };
             let result = self.find_ids(&request, batch.len() * width, min_height).await;
-            for (index, (_, _, waiter)) in batch.into_iter().enumerate() {
+            for (index, (_, waiter)) in batch.into_iter().enumerate() {
                 let row = result.as_ref().map(|x| x[index * width..][..width].to_vec());
                 waiter.send(row.map_err(ReadError::clone)).ok();
             }
-            queue.retain(|item| !item.2.is_closed());
+            queue.retain(|item| !item.1.is_closed());
         }
     }
 

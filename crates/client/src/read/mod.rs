@@ -216,7 +216,7 @@ impl Reader {
     }
 
     /// Returns the height below which a read would go back in time.
-    fn get_min_height(&self, options: ReadOptions) -> Height {
+    pub fn get_min_height(&self, options: ReadOptions) -> Height {
         match options.validator {
             Some(_) => options.min_height,
             None => options.min_height.max(self.known_height.load(Ordering::Relaxed)),

@@ -96,7 +96,7 @@ impl StaleKeyHandler {
         let (mut remaining, mut comparisons) = (Vec::from_iter(item.into_transfers()), Vec::new());
         let mut absent_count = 0;
         while let Some((transfer, _)) = remaining.get(absent_count) {
-            match self.reader.lookup_own_transfer(transfer.id, height).await {
+            match self.reader.lookup_in_batch(self.endpoint.member, transfer.id, height).await {
                 Ok(Lookup::Absent { .. }) => absent_count += 1,
                 Ok(Lookup::Found(entry)) => {
                     // Another copy of the link may have executed since the earlier legs were absent.

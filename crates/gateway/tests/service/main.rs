@@ -4,6 +4,7 @@
 
 mod account_pages;
 mod authority;
+mod batched_lookups;
 mod bundle_progress;
 mod client_submission;
 mod clocks;
