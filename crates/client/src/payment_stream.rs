@@ -69,16 +69,25 @@ impl PaymentStream {
 
     /// Like [`TransferStream::next_page`].
     pub async fn next_page(&mut self) -> Result<Vec<StreamedTransfer>, ReadError> {
+        self.next_page_with(|_| false).await
+    }
+
+    /// Like [`Self::next_page`]. Before it reads the content of a payment again, it asks `has_content` whether the
+    /// caller has kept what it needs of that. The completion then has its first entry, but no payload or reference.
+    pub async fn next_page_with(
+        &mut self,
+        mut has_content: impl FnMut(&PaymentKey) -> bool,
+    ) -> Result<Vec<StreamedTransfer>, ReadError> {
         let Some(read) = self.read else { return self.stream.next_page().await };
         if self.page.is_empty() {
             let page = self.stream.next_page().await?;
-            let mut size_bytes = self.append_page(page);
+            let mut size_bytes = self.append_page(page, &mut has_content);
             // A read takes longer than a round, so one for each page would fall ever further behind.
             while !self.missing_indexes.is_empty()
                 && size_bytes < MAX_READ_BYTES
                 && let Some(Ok(page)) = self.stream.next_page().now_or_never()
             {
-                size_bytes += self.append_page(page);
+                size_bytes += self.append_page(page, &mut has_content);
             }
         }
         if !self.missing_indexes.is_empty() {
@@ -104,7 +113,11 @@ impl PaymentStream {
     }
 
     /// Appends `page`, joins its completions with the known payments, and returns its memory.
-    fn append_page(&mut self, page: Vec<StreamedTransfer>) -> usize {
+    fn append_page(
+        &mut self,
+        page: Vec<StreamedTransfer>,
+        mut has_content: impl FnMut(&PaymentKey) -> bool,
+    ) -> usize {
         let (start, size_bytes) =
             (self.page.len(), page.iter().map(|x| Self::estimate_bytes(&x.entry)).sum());
         self.page.extend(page);
@@ -118,7 +131,8 @@ impl PaymentStream {
                 drop(self.first_entries.insert_value(key, transfer.entry.clone(), 1));
             } else if matches!(instruction.kind, Kind::Completion { .. }) {
                 let first = self.first_entries.remove_value(&key);
-                let content = self.contents.remove_value(&key).filter(|_| first.is_some());
+                let content = (self.contents.remove_value(&key).filter(|_| first.is_some()))
+                    .or_else(|| (first.is_some() && has_content(&key)).then_some((None, None)));
                 if let Some(first) = first {
                     transfer.entry = transfer.entry.clone().with_first_entry(first);
                 }

@@ -5,7 +5,7 @@
 //! resume on any of the member's connectors, after any delay.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -26,7 +26,7 @@ use pelham_iso20022::{BankReferences, format_ledger_reference};
 use pelham_payments::{CheckedContent, check_content, is_answerable, settlement::is_delivered};
 use pelham_scheme::documents::Documents;
 use pelham_types::{
-    AccountId, Configuration, Entry, Kind, Partition, Role, client_protocol::Cursor,
+    AccountId, Configuration, Entry, Kind, Partition, Role, client_protocol::Cursor, wire,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::json;
@@ -147,6 +147,8 @@ struct PageReader {
     page: VecDeque<StreamedTransfer>,
     /// The checks of recent reservations, which their completions reuse.
     reservations: RecentMap<PaymentKey, CheckedContent>,
+    /// Those whose completions `stream` returns without a content, so that none may be evicted.
+    completed_reservations: HashMap<PaymentKey, CheckedContent>,
     /// Not yet returned.
     transfers: VecDeque<QueuedTransfer>,
     cursor_status: CursorStatus,
@@ -333,6 +335,20 @@ impl StreamQuery {
         }
     }
 
+    /// Returns what the completion of `first` needs of its `content`, and the memory of that. Without their
+    /// payloads, about 200,000 reservations fit in [`PaymentStream::OPEN_PAYMENT_BYTES`].
+    fn reduce_content(
+        &self,
+        first: &CertifiedEntry,
+        content: CheckedContent,
+    ) -> (CheckedContent, usize) {
+        if self.payloads && !self.open {
+            return (content, PaymentStream::estimate_bytes(first));
+        }
+        let size_bytes = size_of::<CheckedContent>() + wire::to_bytes(&content.references).len();
+        (CheckedContent { payload: content.payload.map(|_| Bytes::new()), ..content }, size_bytes)
+    }
+
     fn estimate_item_bytes(&self, transfer: &QueuedTransfer) -> usize {
         let payload_bytes =
             transfer.entry.get_first_entry().get_entry().instruction.payload_length as usize;
@@ -399,6 +415,7 @@ impl PageReader {
             stream,
             page: VecDeque::new(),
             reservations: RecentMap::new(PaymentStream::OPEN_PAYMENT_BYTES),
+            completed_reservations: HashMap::new(),
             transfers: VecDeque::new(),
             cursor_status: CursorStatus::Valid,
         }
@@ -414,7 +431,11 @@ impl PageReader {
     /// bank does not get, if the token may answer them.
     async fn read_page(&mut self) -> Result<(), ReadError> {
         if self.page.is_empty() {
-            self.page = self.stream.next_page().await?.into();
+            let has_content = |key: &PaymentKey| {
+                let checked = self.reservations.remove_value(key);
+                checked.map(|checked| self.completed_reservations.insert(*key, checked)).is_some()
+            };
+            self.page = self.stream.next_page_with(has_content).await?.into();
         }
         let (configuration, settler) = (self.service.get_configuration(), &self.service.settler);
         let submission = settler.begin_submission();
@@ -430,7 +451,7 @@ impl PageReader {
                     (check_content(&submission, &entry, content).await)
                         .map_err(|_| self.service.build_registration_error())?,
                 ),
-                None => None,
+                None => self.completed_reservations.remove(&key),
             };
             settler
                 .handle_streamed_entry(&entry, checked.as_ref().filter(|_| self.query.may_reject));
@@ -440,8 +461,8 @@ impl PageReader {
                 !entry.get_outcome().is_final() && x.get_contradiction().is_none()
             };
             if let Some(checked) = checked.as_ref().filter(is_kept) {
-                let size_bytes = PaymentStream::estimate_bytes(&entry);
-                drop(self.reservations.insert_value(key, checked.clone(), size_bytes));
+                let (checked, size_bytes) = self.query.reduce_content(&entry, checked.clone());
+                drop(self.reservations.insert_value(key, checked, size_bytes));
             }
             if self.query.open || entry.get_outcome().is_final() {
                 self.transfers.push_back(QueuedTransfer { entry, content, checked });

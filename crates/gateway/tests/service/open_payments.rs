@@ -68,6 +68,45 @@ async fn an_evicted_payload_is_read_again_without_a_lookup() {
     }
 }
 
+#[tokio::test]
+async fn an_evicted_payload_is_not_read_again_if_the_caller_has_its_content() {
+    let fixture = start_funded(AccountId(2)).await;
+    fixture.start_certifying();
+    let [debtor, creditor] = [2, 3].map(|member| fixture.create_client(AccountId(member)));
+    for _ in 0..PAYMENT_COUNT {
+        let transfer = Transfer::new(AccountId(3), EUR, 1).with_payload("invoice");
+        let timeout_ms = NonZeroU32::new(600_000).unwrap();
+        debtor.transfer(transfer.with_mode(Mode::TwoPhase, timeout_ms)).await.unwrap();
+    }
+    let options = StreamOptions { include_payloads: true, ..StreamOptions::default() };
+    let mut stream = creditor.stream_transfers(options);
+    stream.set_filter(|entry| matches!(entry.outcome, Outcome::Reserved | Outcome::Settled));
+    let stream = PaymentStream::new(creditor.clone(), stream, Some(ReadOptions::default()));
+    let mut stream = stream.with_content_capacity(1);
+    let firsts = read_transfers(&mut stream).await;
+    for first in &firsts {
+        creditor.transfer(Transfer::new_answer(&first.entry, None)).await.unwrap();
+    }
+
+    let (missing_key, mut completions) = (firsts[3].entry.get_payment_key(), Vec::new());
+    while completions.len() < PAYMENT_COUNT {
+        let page = stream.next_page_with(|key| *key != missing_key);
+        completions.extend(timeout(TIMEOUT, page).await.unwrap().unwrap());
+    }
+    // The stream itself has kept the last one.
+    for (index, completion) in completions.iter().enumerate() {
+        assert_eq!(
+            completion.entry.get_first_entry().get_cursor(),
+            firsts[index].entry.get_cursor()
+        );
+        assert_eq!(
+            completion.payload.is_some(),
+            [3, PAYMENT_COUNT - 1].contains(&index),
+            "{index}"
+        );
+    }
+}
+
 /// Returns a fixture in which member 0 has accepted `PAYMENT_COUNT` payments, and their completions.
 async fn start_with_completions() -> (Arc<Fixture>, Client, Vec<CertifiedEntry>) {
     let fixture = start_funded(AccountId(2)).await;
