@@ -119,6 +119,18 @@ fn silent_creditor_and_full_debtors_block_no_other_payment() {
     assert!(banks.fixture.ledger.has_consistent_reservations());
 }
 
+/// See `journal/open-payments.md`.
+#[test]
+#[should_panic(expected = "an overdue payment holds its funds")]
+fn known_issue_payments_with_one_deadline_expire_in_several_blocks() {
+    let mut banks = Banks::new();
+    banks.add_funding(0, 1 << 30);
+    (0..=MAX_BLOCK_EXPIRIES).for_each(|_| banks.add_payment(RESERVED, 0, 1, 1));
+    assert_eq!(count_outcome(&banks.execute_block(0), Outcome::Reserved), MAX_BLOCK_EXPIRIES + 1);
+    assert!(count_outcome(&banks.execute_block(10_001), Outcome::Expired) > 0);
+    assert_eq!(banks.fixture.ledger.count_open_payments(), 0, "an overdue payment holds its funds");
+}
+
 #[test]
 fn full_debtors_with_one_earlier_deadline_delay_no_other_expiry() {
     let mut banks = Banks::new();
