@@ -278,7 +278,9 @@ impl Search<'_> {
                 let is_migrated = ledger.has_legacy_entries()
                     && entry.as_ref().is_some_and(|x| x.get_outcome() == Outcome::Duplicate);
                 let stated_ids = IdElement::ALL.map(|x| self.original.references.derive_id(x));
-                is_migrated || stated_ids.into_iter().flatten().all(|stated_id| stated_id == id)
+                // Unless it is registered, a reusable `TxId` stops no payment.
+                let is_key = element == IdElement::Uetr || ledger.has_unique_transaction_id();
+                is_migrated || (is_key && stated_ids.into_iter().flatten().all(|x| x == id))
             }
             // A repeat that adds a `UETR` to its payment closes that as a duplicate.
             _ => {

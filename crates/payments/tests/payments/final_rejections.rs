@@ -405,6 +405,21 @@ fn a_status_request_gets_no_final_status_that_a_later_registration_changes() {
 }
 
 #[test]
+fn a_closed_reusable_transaction_id_gives_no_final_status_before_a_registration() {
+    for (has_unique_transaction_id, expected) in [(true, "RJCT AB03"), (false, "PDNG")] {
+        let fixture =
+            Fixture::with_options(Options { has_unique_transaction_id, ..Options::default() });
+        let id = pelham_types::derive_transfer_id("TX-1");
+        submit_transfer(
+            &fixture,
+            DEBTOR,
+            Transfer::new_close(id, pelham_types::CloseReason::Resolved),
+        );
+        fixture.assert_statuses(DEBTOR, [(name_original(PACS028, "TxId=TX-1"), expected)]);
+    }
+}
+
+#[test]
 fn the_time_limit_of_an_instant_payment_applies_only_in_two_phases() {
     use pelham_payments::SettlementMode::{Immediate, TwoPhase};
     let instrument = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt";
