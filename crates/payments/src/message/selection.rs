@@ -72,7 +72,8 @@ pub(super) async fn list_forwarded_payments(
     let is_candidate = |debtor: &AccountId| {
         *debtor != member && !matched.contains(debtor) && senders.is_none_or(|x| x.contains(debtor))
     };
-    let located = match original.location {
+    // After a match the location holds a payment of a `matched` debtor, so its block is not read.
+    let located = match original.location.filter(|_| matched.is_empty()) {
         Some(location) => ledger.find_entry_at(location).await?,
         None => None,
     };

@@ -132,49 +132,62 @@ impl PreparedQuery {
     /// Ids are unique only for a debtor, so at most one of a bank's members may have such a payment.
     async fn select_only_status(&self, ledger: &impl Ledger) -> Selection<TransactionStatus> {
         let mut selection = self.select_status(ledger).await?;
-        let mut matched = Vec::from_iter(selection.is_ok().then_some(self));
+        let mut matched = BTreeSet::from_iter(selection.iter().map(|(debtor, _)| *debtor));
         for query in &self.former_queries {
             let former = Box::pin(query.select_status(ledger)).await?;
-            matched.extend(former.is_ok().then_some(query));
+            matched.extend(former.iter().map(|(debtor, _)| *debtor));
             selection = match (selection, former) {
-                (Ok(first), Ok(second)) if first.status != second.status => {
+                (Ok((_, first)), Ok((_, second))) if first.status != second.status => {
                     let detail = "payments of several members have these references; name the member in InstdAgt";
                     return Ok(Err(Rejection::new(Reason::MissingElement, detail)));
                 }
                 (selection, former) => former.or(selection),
             };
         }
-        if selection.is_ok() {
-            selection =
-                Box::pin(self.check_forwarded_payments(ledger, &matched)).await?.and(selection);
-        }
-        Ok(selection)
+        Ok(match selection {
+            Ok((debtor, status)) => {
+                let check = self.check_forwarded_payments(ledger, debtor, &matched);
+                Box::pin(check).await?.map(|()| status)
+            }
+            Err(rejection) => Err(rejection),
+        })
     }
 
-    /// Checks that no other member has forwarded a reservation with the id of an incoming payment or return.
-    /// `matched` are the queries that have selected one.
+    /// Checks that the query names no reservation of another member than the `matched` debtors, whose entries it has
+    /// selected. A location selects an entry of either direction, so `debtor` need not be the one that it names.
     async fn check_forwarded_payments(
         &self,
         ledger: &impl Ledger,
-        matched: &[&Self],
+        debtor: AccountId,
+        matched: &BTreeSet<AccountId>,
     ) -> Selection<()> {
         let member = ledger.get_member();
         let find_payer = |query: &Self| match query.query.is_about_return() {
             true => query.counterparty.filter(|_| query.debtor == member),
-            false => Some(query.debtor).filter(|debtor| *debtor != member),
+            false => Some(query.debtor),
         };
         let queries = [self].into_iter().chain(&self.former_queries);
-        let payers = BTreeSet::from_iter(queries.filter_map(find_payer));
-        let matched = BTreeSet::from_iter(matched.iter().copied().filter_map(find_payer));
-        let Some(&payer) = matched.first() else { return Ok(Ok(())) };
+        let mut payers = BTreeSet::from_iter(queries.filter_map(find_payer));
+        payers.extend(matched);
+        payers.remove(&member);
+        if payers.is_empty() {
+            return Ok(Ok(()));
+        }
+        if self.counterparty.is_none() {
+            payers.extend(ledger.get_configuration().iter_accounts().map(|(id, _)| id));
+        }
         let (original, senders) = (&self.query.subject, self.receivers.as_ref());
         let forwarded =
-            list_forwarded_payments(ledger, original, &payers, &matched, senders).await?;
-        let debtors = forwarded.first().map(|first| [payer, first.get_entry().debtor]);
+            list_forwarded_payments(ledger, original, &payers, matched, senders).await?;
+        let debtors = forwarded.first().map(|first| [debtor, first.get_entry().debtor]);
         Ok(debtors.map(reject_ambiguous_debtor).map_or(Ok(()), Err))
     }
 
-    async fn select_status(&self, ledger: &impl Ledger) -> Selection<TransactionStatus> {
+    /// Returns the debtor and the status of the selected entry.
+    async fn select_status(
+        &self,
+        ledger: &impl Ledger,
+    ) -> Selection<(AccountId, TransactionStatus)> {
         let (original, is_about_return) = (&self.query.subject, self.query.is_about_return());
         let search = Search { original, debtor: self.debtor, counterparty: self.counterparty };
         let selection = match is_about_return {
@@ -186,10 +199,11 @@ impl PreparedQuery {
             Ok(entry) => find_latest_entry(ledger, entry).await?,
             Err(rejection) => return Ok(Err(rejection)),
         };
+        let (debtor, id) = (entry.get_payment_key().0, entry.get_entry().instruction.id);
+        let search = Search { debtor, ..search };
         if !is_about_return && let Err(rejection) = search.check_located_id(ledger, &entry).await? {
             return Ok(Err(rejection));
         }
-        let id = entry.get_entry().instruction.id;
         let mut booking = self.check_entry(ledger, &search, &entry).await?;
         let mut result = match entry.get_outcome() {
             Outcome::Duplicate => TransferResult::Conflict(follow_links(ledger, entry).await?),
@@ -209,9 +223,10 @@ impl PreparedQuery {
                 (booking, result) = (migrated, TransferResult::Certified(payment.clone()));
             }
         }
-        Ok(booking.map(|booking| TransactionStatus {
-            inquiry: Some(self.build_inquiry(booking.references, None)),
-            ..build_status(original.references.clone(), id, &result)
+        Ok(booking.map(|booking| {
+            let inquiry = Some(self.build_inquiry(booking.references, None));
+            let status = build_status(original.references.clone(), id, &result);
+            (debtor, TransactionStatus { inquiry, ..status })
         }))
     }
 

@@ -12,6 +12,7 @@ use pelham_types::{
 use crate::{
     examples::{PACS008, PACS028, UETR, add_element, format_agent, name_original, replace_element},
     fixture::{CREDITOR, DEBTOR, Fixture, summarize_report},
+    memory::Options,
     open_payments::submit_transfer,
     payloads::{move_participant, read_entry, wrap_payload},
     requests::{EUR, send_message},
@@ -263,4 +264,81 @@ fn a_repeated_clearing_reference_selects_no_payment_of_another_member() {
         assert_status(&location, Some(first_bic), "ACSC");
         assert_eq!(fixture.list_outcomes(debtors[1]), [Outcome::Reserved]);
     }
+}
+
+/// Without `OrgnlTxRef` a request is about an outgoing payment, but its location selects an incoming one too.
+#[test]
+fn a_status_request_without_original_agents_selects_no_payment_of_another_member() {
+    for (second_sender, receiver) in
+        [("SAVEZZ00", Some("SAVEZZ00")), ("SAVEZZ00", None), ("BKACZZ00", None)]
+    {
+        let (fixture, id) = (Fixture::new(IdElement::Uetr), UETR.parse().unwrap());
+        fixture.access_chain(|x| x.register_elements(OTHER_DEBTOR, [Some(IdElement::Uetr); 2]));
+        move_participant(&fixture, OTHER_DEBTOR);
+        move_participant(&fixture, DEBTOR);
+        let first = reserve_payment(&fixture, DEBTOR, id, PACS008.replace("BKAAZZ00", "SAVEZZ00"));
+        let location = format_location(&first);
+        let build_request = |receiver: Option<&str>| {
+            let receiver = receiver.map_or(String::new(), |bic| format_agent("InstdAgt", bic));
+            name_original(PACS028, &format!("UETR={UETR}"))
+                .replace("</TxInf>", &format!("{location}{receiver}</TxInf>"))
+        };
+        let answer = build_acceptance(&format_agent("InstdAgt", "BKAAZZ00"));
+        fixture.assert_statuses(CREDITOR, [(answer, "ACSC"), (build_request(receiver), "ACSC")]);
+
+        let second = PACS008.replace("</PmtId>", &format!("{location}</PmtId>"));
+        reserve_payment(&fixture, OTHER_DEBTOR, id, second.replace("BKAAZZ00", second_sender));
+        fixture.assert_statuses(
+            CREDITOR,
+            [(build_request(receiver), "PDNG"), (build_request(Some("BKAAZZ00")), "ACSC")],
+        );
+    }
+}
+
+#[test]
+fn a_status_request_about_a_reservation_selects_no_outgoing_payment() {
+    let (fixture, id) = (Fixture::new(IdElement::Uetr), UETR.parse().unwrap());
+    let outgoing = Transfer::new(DEBTOR, EUR, 12_550).with_id(id);
+    let location = format_location(&submit_transfer(&fixture, CREDITOR, outgoing));
+    let payload = PACS008.replace("</PmtId>", &format!("{location}</PmtId>"));
+    reserve_payment(&fixture, DEBTOR, id, payload);
+    let build_request = |creditor| {
+        let (receiver, bank) =
+            (format_agent("InstdAgt", "BKAAZZ00"), format_agent("CdtrAgt", creditor));
+        let elements = format!("{location}{receiver}<OrgnlTxRef>{bank}</OrgnlTxRef></TxInf>");
+        name_original(PACS028, &format!("UETR={UETR}")).replace("</TxInf>", &elements)
+    };
+    fixture.assert_statuses(
+        CREDITOR,
+        [(build_request("BKABZZ00"), "PDNG"), (build_request("BKAAZZ00"), "ACSC")],
+    );
+}
+
+#[test]
+fn a_located_reservation_is_compared_by_its_debtors_element() {
+    let fixture = Fixture::with_options(Options::default());
+    fixture.access_chain(|chain| {
+        chain.register_elements(DEBTOR, [Some(IdElement::Uetr); 2]);
+        chain.register_elements(CREDITOR, [Some(IdElement::EndToEndId); 2]);
+    });
+    let first = reserve_payment(&fixture, DEBTOR, UETR.parse().unwrap(), PACS008.into());
+    let elements = format_location(&first) + &format_agent("InstdAgt", "BKAAZZ00");
+    let request = PACS028.replace("</TxInf>", &format!("{elements}</TxInf>"));
+    let report = fixture.submit_message(CREDITOR, &request);
+    assert!(summarize_report(&report).starts_with("ACSP"), "{report:?}");
+}
+
+#[test]
+fn a_status_request_by_id_and_location_reads_no_block() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    let location = fixture.settle_message(DEBTOR, PACS008);
+    let (receiver, bank) =
+        (format_agent("InstdAgt", "BKAAZZ00"), format_agent("CdtrAgt", "BKABZZ00"));
+    let elements =
+        format!("<ClrSysRef>{location}</ClrSysRef>{receiver}<OrgnlTxRef>{bank}</OrgnlTxRef>");
+    let request = PACS028.replace("</TxInf>", &format!("{elements}</TxInf>"));
+    fixture.run_session(CREDITOR, async |session| {
+        assert_eq!(summarize_report(&send_message(session, request, false).await), "ACSC");
+        assert_eq!(session.block_read_count.load(Ordering::Relaxed), 0);
+    });
 }

@@ -37,6 +37,8 @@ pub struct Session {
     known_height: AtomicU64,
     /// The number of calls of [`Ledger::find_entry`].
     pub lookup_count: AtomicU64,
+    /// The number of calls of [`Ledger::find_entry_at`].
+    pub block_read_count: AtomicU64,
     /// Whether each read trails the certified height as far as `known_height` permits.
     pub has_stale_reads: AtomicBool,
 }
@@ -54,6 +56,7 @@ impl Session {
             planted_bug,
             known_height,
             lookup_count,
+            block_read_count: AtomicU64::new(0),
             has_stale_reads,
         }
     }
@@ -285,6 +288,7 @@ impl Ledger for Session {
     }
 
     async fn find_entry_at(&self, location: Cursor) -> Result<Option<CertifiedEntry>, Unavailable> {
+        self.block_read_count.fetch_add(1, Ordering::Relaxed);
         let entry = self.read_entry(0, |chain| chain.find_entry_at(location)).await?;
         Ok(entry.filter(|entry| entry.get_entry().has_party(self.member)))
     }
