@@ -137,17 +137,20 @@ mod tests {
         Configuration::from_genesis(&network.genesis)
     }
 
-    #[test]
-    fn a_removal_without_a_trace_needs_rule_version_5() {
-        const TODAY: u32 = 100;
-        let build_entry = |(member, first_date, last_date)| DirectoryEntry {
+    fn build_entry((member, first_date, last_date): (u16, u32, Option<u32>)) -> DirectoryEntry {
+        DirectoryEntry {
             identifier: "SAVEZZ00".into(),
             name: String::new(),
             member: pelham_types::AccountId(member),
             first_date,
             last_date,
             payment_limits: Vec::new(),
-        };
+        }
+    }
+
+    #[test]
+    fn a_removal_without_a_trace_needs_rule_version_5() {
+        const TODAY: u32 = 100;
         let undated = (1, 0, None);
         for (former, added, is_allowed) in [
             (undated, vec![], false),
@@ -170,6 +173,16 @@ mod tests {
                 assert_eq!(result.is_ok(), is_allowed, "{former:?} {added:?}");
             }
         }
+    }
+
+    /// The ledger refuses an entry for a removed member, so the removal cannot leave a trace.
+    #[test]
+    fn an_entry_of_a_removed_member_can_be_removed_under_rule_version_4() {
+        let mut configuration = Configuration { rule_version: 4, ..build_configuration() };
+        let entries = serde_json::to_value([build_entry((1, 0, None))]).unwrap();
+        configuration.directory = serde_json::from_value(entries).unwrap();
+        configuration.members[1].status = pelham_types::AccountStatus::Removed;
+        check_removal(&configuration, &[], &["SAVEZZ00".into()], 100).unwrap();
     }
 
     #[test]

@@ -110,6 +110,7 @@ impl DirectoryEntry {
 impl Configuration {
     /// Returns an entry that may have routed a payment up to `business_date`, and of which a change with `added` and
     /// `removed` would leave no trace: neither a tombstone, nor an entry of its member up to the day before.
+    /// A removed member's entries do not count, because none can be added again, and no copy in flight can settle.
     pub fn find_erased_entry(
         &self,
         added: &[DirectoryEntry],
@@ -129,6 +130,9 @@ impl Configuration {
             };
             removed.contains(&former.identifier)
                 && former.first_date <= business_date
+                && self
+                    .get_account(former.member)
+                    .is_some_and(|x| x.status != AccountStatus::Removed)
                 && !added.iter().any(is_replacement)
         };
         self.directory.0.iter().filter(|_| self.rule_version < RULE_VERSION_5).find(is_erased)
