@@ -744,6 +744,10 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key runs**
 
+- [Why the event stream of a very slow consumer is closed](slow-stream-consumers.md)
+- [The largest states and messages, with a kill, a wipe and a backlog](largest-states-and-messages.md)
+- [Why a thief's junk can delay a freeze](freeze-behind-a-thiefs-junk.md)
+- [Two delays of a control that no rule can order](delayed-stricter-controls.md)
 - [Why the main job misses its promises on one machine](main-job-limits.md)
 - [Runs on 120 machines during the work on 0.8.0](cluster-runs-0.8.0.md)
 - [The baseline](baseline.md)
@@ -783,10 +787,13 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A repeat's added `TxId` stayed unused](bug-added-reference-unused.md)
 - [An answer by `DbtrAgt` made a look-up for each member](bug-answer-searches-each-member.md)
 - [An answer got the status of another payment](bug-answer-selects-another-payment.md)
+- [An answer through a second connector did not find its payment](bug-answer-through-another-connector.md)
 - [An approval outlived a time reset](bug-approval-outlives-time-reset.md)
-- [An open payment needs its archived first entry](bug-archived-first-entry.md)
+- [An open payment needed its archived first entry](bug-archived-first-entry.md)
 - [The check of attachments missed four amounts, and refused honest text](bug-attachment-boundaries.md)
 - [An XML attachment with `<?xml` inside it can be refused](bug-attachment-with-an-inner-declaration-is-refused.md)
+- [A backfill on a slow link downloaded several copies, and starved an observer](bug-backfill-copies-on-a-slow-link.md)
+- [A backfill missed the surviving heights in the span of a lost one](bug-backfill-skips-the-span-of-a-lost-height.md)
 - [AM05 for a reference of 0.3.0 to 0.6.0 named no payment](bug-bare-duplicate-of-an-old-record.md)
 - [A booked camt.050 got RJCT when it was sent again](bug-booked-camt050-rejected.md)
 - [Validators that started with wrong clocks moved or stopped ledger time](bug-boot-with-wrong-clocks.md)
@@ -796,10 +803,14 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A payment that was submitted in time was certified long after its deadline](bug-certified-after-deadline.md)
 - [A changed link document gets the result of the earlier link](bug-changed-link-gets-the-earlier-result.md)
 - [`submit --check` counted reserved funds](bug-check-counts-reserved-funds.md)
+- [A store that restarted at an uncertified height had no certified state](bug-checkpoint-without-a-certificate.md)
+- [A chunk repair fetched twice its payloads](bug-chunk-repair-fetches-twice.md)
 - [A `submit` token cancelled by location after closing its notice's id](bug-closed-notice-id-cancels-by-location.md)
 - [A validator counted as complete while it reported a lost segment](bug-complete-with-a-lost-segment.md)
 - [Completions were read at a quarter of the rate of immediate payments](bug-completions-need-a-lookup-each.md)
+- [The alert for configuration changes missed those without a recent baseline](bug-configuration-alert-needs-a-baseline.md)
 - [A time reset made the connector refuse valid approvals](bug-connector-approvals-after-time-reset.md)
+- [A connector refused a short backlog, and hid a long one](bug-connector-backlog.md)
 - [A control was superseded by an earlier one, and a paused connector undid a later one](bug-control-after-a-halt-is-superseded.md)
 - [A control's item stopped generated clients](bug-control-violates-schema.md)
 - [An interrupted `pelham control --id` applied twice](bug-control-with-an-id-applies-twice.md)
@@ -807,11 +818,13 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A pacs.002 or camt.056 with `CpyDplct` COPY took effect](bug-copy-for-information-acts.md)
 - [The key against a copy of the other type refused other payments](bug-copy-key-refuses-another-payment.md)
 - [A copy of a settled payment gets `ORIGINAL-RJCT`](bug-copy-names-a-rejected-original.md)
+- [A copy paid again under another `unique_transaction_id`](bug-copy-under-another-setting.md)
 - [Two settings let a copy pay again](bug-copy-without-a-common-key.md)
 - [With `--intact-ids`, `42` paid again after `0042`](bug-csv-rewritten-number.md)
 - [A comma in an earlier column paid that column's digits](bug-csv-shifted-amount.md)
 - [A total over two currencies, or a subtotal, was paid](bug-csv-totals.md)
 - [A request for defunding used up the outflow limit](bug-defunding-request-uses-limit.md)
+- [A delayed `pelham control --id` undid a later request](bug-delayed-control-with-an-id.md)
 - [A deleted retired key hid the revocation of the current one](bug-deleted-retired-key-hides-a-revocation.md)
 - [A directory entry was ignored, or taken for another](bug-directory-pays-another-member.md)
 - [A disconnection dropped half of a list of answers](bug-disconnection-drops-answers.md)
@@ -819,10 +832,12 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A corrected name in a dated directory entry closed the ids of early messages](bug-edited-entry-closes-an-id.md)
 - [An emptied token file revoked nothing](bug-emptied-token-file.md)
 - [A payment that had ended was reported as open](bug-ended-payment-reported-open.md)
+- [Failed syncs discarded intact logs](bug-failed-syncs-discard-intact-logs.md)
 - [A test with a wrong clock read the previous command's report](bug-faketime-wrapper-in-tests.md)
 - [A false list of used ids delays new transfers](bug-false-used-ids-delay-new-transfers.md)
 - [One fast clock lengthened every timeout](bug-fast-clock-lengthens-timeout.md)
 - [The first business day had two openings, and a document two contents](bug-first-business-day.md)
+- [The manual misstated the end of the first business day](bug-first-cutover-example.md)
 - [A forwarded reservation got another bank's status](bug-forwarded-payment-gets-another-status.md)
 - [A gateway that slowed down gradually kept its small bank](bug-gradually-slower-gateway.md)
 - [`GrpSts` contradicted the transactions](bug-group-status.md)
@@ -843,6 +858,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A retry of a link rejected a leg that settled](bug-linked-retry-rejected.md)
 - [A wrong clock paid a participant's former member](bug-local-clock-routes-payments.md)
 - [Two checks had been loosened after failing runs](bug-loosened-checks.md)
+- [A lost first entry stopped a live stream for good](bug-lost-first-entry-stops-stream.md)
 - [Lying standbys kept a small bank's median latency too low](bug-low-median-latency.md)
 - [Mesh repeats sustain congestion](bug-mesh-repeats-sustain-congestion.md)
 - [A resent notice was delivered again, or rejected, after an undated move](bug-notice-after-an-undated-move.md)
@@ -852,21 +868,28 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A stream from the observer stopped while no validator answered](bug-observer-stream-needs-validators.md)
 - [Offsetting waited 3 s on a quiet network](bug-offsetting-waits-for-idle-rounds.md)
 - [Returns of releases before 0.7.0 could pay again](bug-old-return-pays-again.md)
+- [One Byzantine gateway made a client blame an honest one, and upload its retries again](bug-one-gateway-refutes-used-ids.md)
 - [The open business date was refused](bug-open-business-date-refused.md)
+- [The copies of open payments filled the disk](bug-open-payment-copies-fill-the-disk.md)
 - [`cancel` and `accept` exited with 1 for an open payment](bug-open-payment-exit-code.md)
+- [A generated Java client could not read an account with a monthly limit](bug-openapi-window-and-503.md)
 - [Another camt.050 got ACSC, and was not booked](bug-other-liquidity-transfer-booked.md)
 - [A change of over 128 KiB stayed `unknown`](bug-oversized-change-stays-unknown.md)
-- [A moved bank's own `ClrSysRef` withholds its two-phase payloads](bug-own-clearing-reference-after-a-move.md)
+- [A moved bank's own `ClrSysRef` withheld its two-phase payloads](bug-own-clearing-reference-after-a-move.md)
 - [A client never returned to its own validator](bug-own-gateway-not-reconnected.md)
 - [An honest connector skipped an indirect participant's limit](bug-participant-limit-skipped.md)
+- [A pause of pushes added the own validator's payloads to a full link](bug-pause-drops-own-pushes.md)
 - [A control that waits in a paused connector can still undo a later one](bug-paused-connectors-reorder-controls.md)
 - [A delivered payload stated another amount](bug-payload-hides-another-amount.md)
 - [Retries of pending transfers use up the rate limit](bug-pending-retries-use-the-rate.md)
-- [A 404 of a proxy marks intact segments as lost](bug-proxy-404-marks-segments-lost.md)
+- [A PIN change locked the token, or stopped the connector](bug-pin-change.md)
+- [A 404 of a proxy marked intact segments as lost](bug-proxy-404-marks-segments-lost.md)
+- [A proxy's maintenance page counted as damage](bug-proxy-page-counts-as-damage.md)
 - [The queue skipped `acceptance` and suspensions](bug-queue-skips-checks.md)
 - [An acceptance waits behind a rate limit](bug-rate-limit-delays-acceptance.md)
 - [A freeze waits behind a rate limit](bug-rate-limit-delays-freeze.md)
 - [A `read` token rejected payments](bug-read-token-rejects-payments.md)
+- [Reboots during slow rounds left ledger time behind](bug-reboots-make-ledger-time-lag.md)
 - [The Python verifier accepted a receipt that is an array](bug-receipt-as-an-array.md)
 - [A large history record made a block's payloads unreadable](bug-record-budget.md)
 - [A message got RJCT from the directory, and then settled](bug-rejected-by-directory-then-settled.md)
@@ -876,7 +899,13 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [`member remove` did not check open payments](bug-removal-check-ignores-open-payments.md)
 - [The callers of an authority's new key were refused](bug-renewed-authority-is-refused.md)
 - [Chunk repair saturates a shared link](bug-repair-saturates-a-shared-link.md)
+- [A large message of queued or two-phase payments never got its final answer](bug-repeat-of-open-payments-never-ends.md)
+- [Repeated one-bit READYs cost far more than their sender was charged](bug-repeated-readies-visit-every-slot.md)
 - [A repeated `key rotate --key` reports an applied rotation as refused](bug-repeated-rotation-to-a-generated-key.md)
+- [Repeats miss every window of an inbound cut-off](bug-repeats-miss-every-inbound-window.md)
+- [A validator in a restart loop fired no alert](bug-restart-loop-fires-no-alert.md)
+- [Five empty validators restarted a network from height 0](bug-restart-plan-below-a-checkpoint.md)
+- [A network restart that 0.6.0 had partly applied could not be finished](bug-restart-plan-changes-at-the-upgrade.md)
 - [A self-restart reverted to revoked S3 credentials](bug-restart-reverts-s3-credentials.md)
 - [A running connector ignored a restored key file](bug-restored-key-file.md)
 - [A retried control applied again, after a later one](bug-retried-control.md)
@@ -886,6 +915,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A return was refused after some changes of the directory](bug-return-after-a-bank-has-left.md)
 - [A return to a branch pays its head office's member, or is refused](bug-return-to-a-branch-selects-the-head-office.md)
 - [Open payments outlived a key's revocation](bug-revoked-key-open-payments.md)
+- [Each valid key rotation copied and encoded the configuration](bug-rotations-copy-the-configuration.md)
 - [A round never ended, because no honest proposal was valid for another validator](bug-round-without-a-valid-proposal.md)
 - [The same batches stalled one round after another](bug-rounds-stall-in-a-row.md)
 - [Each route assembled its own result](bug-routes-assemble-results.md)
@@ -894,14 +924,17 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A restart could keep a second proposal from being verified](bug-second-proposal-not-verified.md)
 - [Acceptances, queued payments and legs that were sent after their deadline settled](bug-settled-after-deadline.md)
 - [A pause of under 2 s reordered controls](bug-short-pause-reorders-controls.md)
-- [A snapshot with many open payments never loads over a slow link](bug-snapshot-restarts-on-slow-link.md)
+- [A snapshot with many open payments never loaded over a slow link](bug-snapshot-restarts-on-slow-link.md)
 - [A stopped validator's reading moved ledger time](bug-stale-clock-reading.md)
 - [A registration changed the final status of a pacs.028](bug-status-before-registration.md)
+- [A pacs.028 by a reusable `TxId` got AB03, and its payment then settled](bug-status-by-a-reusable-transaction-id.md)
+- [A stream downloaded the payloads of its older reservations twice](bug-stream-downloads-payloads-twice.md)
 - [A stream gave an entry another date than its statement](bug-stream-has-wrong-business-date.md)
 - [A replayed document has other bytes under its `MsgId` after the upgrade](bug-streamed-documents-change-at-the-upgrade.md)
 - [A paid message got a bare RJCT after the upgrade](bug-stricter-rules-reject-paid-messages.md)
 - [A `submit` token cancels a queued payment by its location, and learns its `UETR`](bug-submit-token-cancels-by-location.md)
 - [A `submit` token listed the bank's payments](bug-submit-token-lists-payments.md)
+- [A `submit` token learned whether a payment is at a location](bug-submit-token-probes-locations.md)
 - [A `submit` token returned a payment by its location](bug-submit-token-returns-by-location.md)
 - [A suspended machine kept its key lease](bug-suspension-extends-key-lease.md)
 - [Any member could block the answers to a bank that has moved](bug-third-member-blocks-an-answer.md)

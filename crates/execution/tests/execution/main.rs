@@ -8,7 +8,6 @@ mod configuration;
 mod damage;
 mod groups;
 mod idle_heights;
-mod known_issues;
 mod largest_items;
 mod old_entries;
 mod old_ids;
