@@ -192,6 +192,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [Why a thief's junk can delay a freeze](freeze-behind-a-thiefs-junk.md)
 - [Where the slowest bundles wait](near-gateways.md)
 - [One limit, one queue and standby gateways](five-rules.md)
 - [Admitting batches when 33 authors flood](admission.md)
@@ -228,6 +229,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [Why the event stream of a very slow consumer is closed](slow-stream-consumers.md)
 - [Where a two-phase payment waits between its commits](two-phase-waits.md)
 - [Monotonic and fresh reads](read-freshness.md)
 - [Replaced validators and a tight committee](tight-committee-reads.md)
@@ -277,6 +279,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key decisions**
 
+- [Two delays of a control that no rule can order](delayed-stricter-controls.md)
 - [A removed directory entry leaves a tombstone](directory-tombstones.md)
 - [Instruction kinds and atomic groups](instruction-kinds.md)
 - [The rule version is ledger state](rule-version.md)
@@ -744,10 +747,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key runs**
 
-- [Why the event stream of a very slow consumer is closed](slow-stream-consumers.md)
 - [The largest states and messages, with a kill, a wipe and a backlog](largest-states-and-messages.md)
-- [Why a thief's junk can delay a freeze](freeze-behind-a-thiefs-junk.md)
-- [Two delays of a control that no rule can order](delayed-stricter-controls.md)
 - [Why the main job misses its promises on one machine](main-job-limits.md)
 - [Runs on 120 machines during the work on 0.8.0](cluster-runs-0.8.0.md)
 - [The baseline](baseline.md)
@@ -924,6 +924,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A restart could keep a second proposal from being verified](bug-second-proposal-not-verified.md)
 - [Acceptances, queued payments and legs that were sent after their deadline settled](bug-settled-after-deadline.md)
 - [A pause of under 2 s reordered controls](bug-short-pause-reorders-controls.md)
+- [A slow reading of the network's time served for too long](bug-slow-clock-reading-serves-too-long.md)
 - [A snapshot with many open payments never loaded over a slow link](bug-snapshot-restarts-on-slow-link.md)
 - [A stopped validator's reading moved ledger time](bug-stale-clock-reading.md)
 - [A registration changed the final status of a pacs.028](bug-status-before-registration.md)

@@ -29,6 +29,8 @@ const MAX_CONFIRMING_SKEW_MS: u64 = 1000;
 const MAX_QUORUM_TIME_AGE: Duration = Duration::from_secs(30);
 /// The lifetime of any other reading. The validators' clocks may be the wrong ones, and get corrected.
 const MAX_UNCONFIRMED_TIME_AGE: Duration = Duration::from_secs(1);
+/// A reading that trails the local clock by more may have had slow answers.
+const MAX_PRECISE_LAG_MS: u64 = 100;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -131,8 +133,14 @@ impl LedgerClock {
         self.extrapolate_quorum_time().filter(|(_, age)| *age < 1.0).map(|(time_ms, _)| time_ms)
     }
 
+    /// A reading lacks its answers' transit time, so one that trails the local clock is renewed early.
     fn is_reading_due(&self) -> bool {
-        self.extrapolate_quorum_time().is_none_or(|(_, age)| age >= 0.5)
+        let is_old =
+            |(_, read_at): (u64, Stopwatch)| read_at.get_age() >= MAX_UNCONFIRMED_TIME_AGE / 2;
+        self.extrapolate_quorum_time().is_none_or(|(time_ms, age)| {
+            let is_trailing = time_ms.saturating_add(MAX_PRECISE_LAG_MS) < get_unix_time_ms();
+            age >= 0.5 || (is_trailing && self.quorum_time.is_some_and(is_old))
+        })
     }
 
     /// Returns a time that some honest validator's clock has passed.
@@ -200,8 +208,8 @@ impl SubmissionClock {
         Self { reader, clock, read_lock: Arc::default(), runtime: Handle::current() }
     }
 
-    /// Starts a read in the background once half of the last reading's lifetime has passed, so that
-    /// frequent callers never wait.
+    /// Starts a read in the background once one is due, at the latest after half of the last reading's
+    /// lifetime, so that frequent callers never wait.
     pub fn renew_reading(&self) {
         if self.clock.borrow().is_reading_due()
             && let Ok(guard) = Arc::clone(&self.read_lock).try_lock_owned()
@@ -338,6 +346,17 @@ mod tests {
             clock.record_quorum_time(range_ms);
             let time_ms = clock.extrapolate_quorum_time().unwrap().0;
             assert!((min_expected_ms..min_expected_ms + HOUR_MS / 2).contains(&time_ms));
+        }
+    }
+
+    #[test]
+    fn reading_that_trails_the_local_clock_is_renewed_soon_and_serves_meanwhile() {
+        for (lag_ms, is_due) in [(-500, false), (500, true)] {
+            let mut clock = LedgerClock::new(3);
+            let read_at = Stopwatch::start_now().add_suspension(MAX_UNCONFIRMED_TIME_AGE);
+            clock.quorum_time = Some((get_unix_time_ms().saturating_add_signed(-lag_ms), read_at));
+            assert_eq!(clock.is_reading_due(), is_due, "{lag_ms} ms");
+            assert!(clock.find_quorum_time_ms().is_some());
         }
     }
 
