@@ -189,31 +189,38 @@ impl Search<'_> {
         Ok(result.map(|_| first))
     }
 
-    /// Checks that each stated registered element gives the id of `entry`, if a location has selected that incoming
-    /// reservation. The location may be a `ClrSysRef` that the debtor wrote into a later message.
+    /// Checks that no stated registered element gives another id than that of the incoming payment `entry`, which a
+    /// location has selected, if either id is a reservation's. The location may be a `ClrSysRef` that the debtor wrote
+    /// into a later message.
     pub async fn check_located_id(
         &self,
         ledger: &impl Ledger,
         entry: &CertifiedEntry,
     ) -> Selection<()> {
         let (first, member) = (entry.get_first_entry(), ledger.get_member());
-        let Some(location) = self.original.location.filter(|_| awaits_answer_of(first, member))
-        else {
+        let is_incoming = first.get_entry().instruction.creditor == member;
+        let Some(location) = self.original.location.filter(|_| is_incoming) else {
             return Ok(Ok(()));
         };
         let (type_name, id) = (self.original.get_type_name(), first.get_entry().instruction.id);
-        let elements = list_elements(ledger, self.debtor, type_name.as_deref()).await?;
-        let has_other_id = |element: &IdElement| {
-            self.original.references.derive_id(*element).is_some_and(|x| x != id)
-        };
-        Ok(elements.into_iter().find(has_other_id).map_or(Ok(()), |element| {
-            let (name, location) = (element.get_name(), format_ledger_reference(location));
-            let detail = format!(
-                "Orgnl{name} does not give the id of the payment at {location}; state OrgnlMsgNmId, and \
-                 no ClrSysRef of the debtor's own"
-            );
-            Err(Rejection::new(Reason::UnknownOriginal, detail))
-        }))
+        let is_reservation = |first: &CertifiedEntry| awaits_answer_of(first, member);
+        for element in list_elements(ledger, self.debtor, type_name.as_deref()).await? {
+            if let Some(stated) = self.original.references.derive_id(element).filter(|x| *x != id)
+                && (is_reservation(first)
+                    || ledger
+                        .find_entry(self.debtor, stated, 0)
+                        .await?
+                        .is_some_and(|x| is_reservation(&x)))
+            {
+                let (name, location) = (element.get_name(), format_ledger_reference(location));
+                let detail = format!(
+                    "Orgnl{name} does not give the id of the payment at {location}; state OrgnlMsgNmId, and \
+                     no ClrSysRef of the debtor's own"
+                );
+                return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
+            }
+        }
+        Ok(Ok(()))
     }
 
     /// Checks that the location or the debtor's registered element selects an incoming payment. Only that

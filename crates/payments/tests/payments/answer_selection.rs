@@ -342,3 +342,16 @@ fn a_status_request_by_id_and_location_reads_no_block() {
         assert_eq!(session.block_read_count.load(Ordering::Relaxed), 0);
     });
 }
+
+#[test]
+fn a_status_request_about_a_reservation_selects_no_immediate_payment_of_its_debtor() {
+    let fixture = Fixture::new(IdElement::Uetr);
+    let earlier = Transfer::new(CREDITOR, EUR, 12_550).with_payload(PACS008);
+    let location = format_location(&submit_transfer(&fixture, DEBTOR, earlier));
+    let elements = format!("{location}{}</TxInf>", format_agent("InstdAgt", "BKAAZZ00"));
+    let request = PACS028.replace("</TxInf>", &elements);
+    fixture.assert_statuses(CREDITOR, [(request.clone(), "ACSC")]);
+    let payload = PACS008.replace("</PmtId>", &format!("{location}</PmtId>"));
+    reserve_payment(&fixture, DEBTOR, UETR.parse().unwrap(), payload);
+    fixture.assert_statuses(CREDITOR, [(request, "PDNG")]);
+}
