@@ -37,8 +37,9 @@ pub(crate) struct GuardedClock {
     unconfirmed_since_us: Option<u64>,
     /// The number of peers whose readings confirm it.
     confirming_peer_count: usize,
-    /// For each peer, the highest correct time at the arrival of its latest reading.
-    peer_limits: BTreeMap<ValidatorIndex, Now>,
+    /// For each peer, the highest correct time at the arrival of its latest reading, and the milliseconds
+    /// between its last two readings.
+    peer_limits: BTreeMap<ValidatorIndex, (Now, u64)>,
     /// The wall clock's lead over the reading, while that follows `ledger_anchor`.
     anchor_offset_ms: Option<i64>,
     offset_ms: i64,
@@ -60,19 +61,21 @@ impl GuardedClock {
     }
 
     /// Records the reading of a batch that has arrived from its author `peer`. It has travelled for
-    /// less than a round, which is about the time since the previous one.
+    /// less than a round, which is about the shorter of the last two intervals. A single long one is a halt.
     pub fn record_peer_reading(&mut self, now_us: u64, peer: ValidatorIndex, unix_ms: u64) {
-        let previous_us = self.peer_limits.get(&peer).map_or(now_us, |limit| limit.monotonic_us);
+        let (previous_us, previous_interval_ms) = (self.peer_limits.get(&peer))
+            .map_or((now_us, 0), |&(limit, interval_ms)| (limit.monotonic_us, interval_ms));
         let interval_ms = now_us.saturating_sub(previous_us).min(MAX_READING_INTERVAL_US) / 1000;
-        let unix_ms = unix_ms.saturating_add(interval_ms.max(MAX_LEDGER_LAG_MS));
-        self.peer_limits.insert(peer, Now { monotonic_us: now_us, unix_ms });
+        let round_ms = interval_ms.min(previous_interval_ms);
+        let unix_ms = unix_ms.saturating_add(round_ms.max(MAX_LEDGER_LAG_MS));
+        self.peer_limits.insert(peer, (Now { monotonic_us: now_us, unix_ms }, interval_ms));
     }
 
     /// Returns the highest time that `ledger_ms` or the recent readings of enough peers confirm.
     fn compute_max_confirmed_ms(&self, now: Now, ledger_ms: u64) -> u64 {
         let is_recent =
             |limit: &&Now| now.monotonic_us <= limit.monotonic_us + MAX_READING_INTERVAL_US;
-        let limits = self.peer_limits.values().filter(is_recent);
+        let limits = self.peer_limits.values().map(|(limit, _)| limit).filter(is_recent);
         let mut limits_ms = Vec::from_iter(limits.map(|limit| extrapolate_time_ms(*limit, now)));
         limits_ms.sort_unstable();
         let peer_limit_ms = limits_ms.into_iter().nth_back(self.confirming_peer_count - 1);
@@ -367,14 +370,26 @@ mod tests {
             let mut clock = start_clock(offset_ms);
             clock.require_confirmation(0, 3);
             for peer in ValidatorIndex::iter_first(peer_count) {
-                for sealed_ms in [0, 2 * delay_ms] {
+                for sealed_ms in [0, 2 * delay_ms, 4 * delay_ms] {
                     let arrival_us = 1000 * (sealed_ms + delay_ms);
                     clock.record_peer_reading(arrival_us, peer, START_MS + sealed_ms);
                 }
             }
             let old = LedgerTime { time_ms: START_MS - 60_000, ..LEDGER };
-            let error_ms = read_error_ms(&mut clock, 3 * delay_ms + age_ms, offset_ms, old);
+            let error_ms = read_error_ms(&mut clock, 5 * delay_ms + age_ms, offset_ms, old);
             assert_eq!(error_ms == offset_ms, is_confirmed, "{peer_count} {delay_ms} {age_ms}");
+        }
+    }
+
+    #[test]
+    fn readings_after_a_halt_confirm_no_fast_clock() {
+        let mut clock = start_clock(12_000);
+        clock.require_confirmation(0, 3);
+        for elapsed_ms in [0, 1000, 16_000, 17_000, 32_000] {
+            for peer in ValidatorIndex::iter_first(3) {
+                clock.record_peer_reading(1000 * elapsed_ms, peer, START_MS + elapsed_ms);
+            }
+            assert_eq!(read_error_ms(&mut clock, elapsed_ms, 12_000, LEDGER), -2000, "{elapsed_ms}");
         }
     }
 
