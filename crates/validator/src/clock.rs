@@ -389,7 +389,11 @@ mod tests {
             for peer in ValidatorIndex::iter_first(3) {
                 clock.record_peer_reading(1000 * elapsed_ms, peer, START_MS + elapsed_ms);
             }
-            assert_eq!(read_error_ms(&mut clock, elapsed_ms, 12_000, LEDGER), -2000, "{elapsed_ms}");
+            assert_eq!(
+                read_error_ms(&mut clock, elapsed_ms, 12_000, LEDGER),
+                -2000,
+                "{elapsed_ms}"
+            );
         }
     }
 

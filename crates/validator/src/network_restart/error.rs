@@ -87,7 +87,8 @@ pub enum NetworkRestartError {
     #[error(
         "validator {validator} has executed height {executed}, but the reports prove only height \
          {base}; add a receipt of height {executed} to the directory, or find a disk or a backup that \
-         holds the later blocks; pass --absent {validator} only if its report is false"
+         holds the later blocks; failing both, present all receipts, pass --receipts-complete \
+         and --absent {validator}, and start that validator with an empty data directory"
     )]
     ExecutedAboveBase { validator: ValidatorIndex, executed: Height, base: Height },
 }
