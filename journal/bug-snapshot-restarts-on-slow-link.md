@@ -21,12 +21,12 @@ Each new choice also downloaded 1 MB of parts from every peer, and an overdue re
 | retention for each requester | f peers could each hold a whole ledger in memory |
 | a few slots, and eviction of the least recently used | a Byzantine peer requests more often than a validator on a slow link |
 
-So all requesters share the retained snapshots, and each further one is offered for four times as long.
+So all requesters share the retained snapshots. Each further one was first offered for four times as long, which [let requests age the offer](bug-requests-age-the-offered-snapshot.md).
 
 **Wrong guess.** I first dropped the late response of an abandoned peer. At 1 Mbit/s the test then received 6.3 MB for a ledger of 4.2 MB.
 
 **Tests.** `a_snapshot_loads_over_a_slow_link_without_many_copies` and `a_peer_retains_its_snapshot_while_its_parts_are_requested_but_not_for_ever` replace two expected failures.
-`the_next_snapshot_reuses_the_verified_parts`, `a_peer_that_trickles_or_repeats_its_parts_is_replaced` and `requests_make_a_peer_retain_few_snapshots` cover the rest.
+`the_next_snapshot_reuses_the_verified_parts`, `a_peer_that_trickles_or_repeats_its_parts_is_replaced` and `requests_make_a_peer_retain_few_snapshots_and_offer_no_old_one` cover the rest.
 
-**Cost.** A Byzantine peer that keeps requesting parts makes a validator hold up to 7 old ledgers, and offer one that is up to 512 heights old, plus 32 for each part. That lengthens a catch-up.
+**Cost.** A Byzantine peer that keeps requesting parts makes a validator hold two old ledgers.
 After four peers have missed their deadlines, a further Byzantine one can slow the parts to 0.3 Mbit/s. A ledger with parts of over 64 KiB takes one more round trip.

@@ -38,14 +38,15 @@ const MAX_UNSYNCED_BYTES: usize = 16 << 20;
 const MAX_PARTS_BYTES: usize = 1 << 20;
 /// Every peer sends its head, so that has the ledger's parts only if all fit in this many bytes.
 const MAX_HEAD_PARTS_BYTES: usize = 64 << 10;
-/// A head without its parts is offered for this many heights. Each other retained head multiplies
-/// that by 4, so the number of retained heads is logarithmic in their maximum age.
+/// A head without its parts is offered for this many heights.
 const OFFER_HEIGHTS: Height = 64;
-/// Such a head is retained for this many heights after the last request for it or for its parts.
+/// Such a head is retained for this many heights after its own height, or the last request for its parts.
 const RETAINED_OFFER_HEIGHTS: Height = 512;
 /// Requests extend that retention by at most this many heights for each part. At 20 heights/s, that
 /// is the time of a full part at 0.3 Mbit/s.
 const MAX_HEIGHTS_PER_PART: Height = 32;
+/// Only this many heads, the oldest, get that extension. Each may grow to the size of a whole ledger.
+const MAX_EXTENDED_HEADS: usize = 2;
 
 /// A [`SnapshotHead`] in a message. If that has all parts of the ledger, their encodings are equal.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -78,8 +79,9 @@ pub(crate) struct SnapshotSource {
 #[derive(Debug)]
 struct RetainedHead {
     head: Arc<SnapshotHead>,
+    /// Sorted by table and index.
     part_ids: Vec<PartId>,
-    /// The newest certified height at the last request.
+    /// The newest certified height at the last request for its parts.
     requested_at_height: Height,
 }
 
@@ -104,8 +106,16 @@ impl SnapshotHead {
 }
 
 impl RetainedHead {
-    fn get_expiry_height(&self) -> Height {
-        let max_extension = MAX_HEIGHTS_PER_PART * self.part_ids.len() as Height;
+    fn has_part(&self, id: &PartId) -> bool {
+        let get_key = |id: &PartId| (id.table as u8, id.index);
+        self.part_ids
+            .binary_search_by_key(&get_key(id), get_key)
+            .is_ok_and(|x| self.part_ids[x] == *id)
+    }
+
+    fn get_expiry_height(&self, is_extended: bool) -> Height {
+        let part_count = if is_extended { self.part_ids.len() as Height } else { 0 };
+        let max_extension = MAX_HEIGHTS_PER_PART * part_count;
         self.requested_at_height.min(self.head.get_height() + max_extension)
             + RETAINED_OFFER_HEIGHTS
     }
@@ -118,9 +128,8 @@ impl SnapshotSource {
 
     fn select_offer(&self) -> Option<Arc<SnapshotHead>> {
         let newest = self.head.as_ref()?;
-        let offer_heights = OFFER_HEIGHTS << (2 * self.retained.len().saturating_sub(1));
         let retained = self.retained.last().map(|retained| &retained.head);
-        let retained = retained.filter(|x| newest.get_height() < x.get_height() + offer_heights);
+        let retained = retained.filter(|x| newest.get_height() < x.get_height() + OFFER_HEIGHTS);
         Some(retained.unwrap_or(newest).clone())
     }
 
@@ -131,14 +140,13 @@ impl SnapshotSource {
         head: Arc<SnapshotHead>,
         part_ids: Vec<PartId>,
     ) -> Arc<SnapshotHead> {
-        let requested_at_height = self.get_newest_height();
+        let requested_at_height = head.get_height();
         let offered_height = self.select_offer().map(|offer| offer.get_height());
-        match self.retained.last_mut() {
+        match self.retained.last() {
             Some(last)
                 if Some(last.head.get_height()) == offered_height
                     || last.head.get_height() >= head.get_height() =>
             {
-                last.requested_at_height = requested_at_height;
                 last.head.clone()
             }
             _ => {
@@ -152,14 +160,18 @@ impl SnapshotSource {
         }
     }
 
-    /// Returns the retained heads that have the part `id`, and extends their retention.
-    fn renew_heads(&mut self, id: &PartId) -> Vec<Arc<SnapshotHead>> {
+    /// Returns the retained heads that have the first of `ids`, and extends the retention of those that
+    /// have all. Most heads share some parts with the one that is being downloaded.
+    fn renew_heads(&mut self, ids: &[PartId]) -> Vec<Arc<SnapshotHead>> {
         let newest_height = self.get_newest_height();
         let renew_head = |retained: &mut RetainedHead| {
-            retained.requested_at_height = newest_height;
+            if ids.iter().all(|id| retained.has_part(id)) {
+                retained.requested_at_height = newest_height;
+            }
             retained.head.clone()
         };
-        self.retained.iter_mut().filter(|x| x.part_ids.contains(id)).map(renew_head).collect()
+        let has_first_part = |x: &&mut RetainedHead| ids.first().is_some_and(|id| x.has_part(id));
+        self.retained.iter_mut().filter(has_first_part).map(renew_head).collect()
     }
 
     pub fn add_ledger(&mut self, ledger: Ledger) {
@@ -172,7 +184,12 @@ impl SnapshotSource {
     /// Records the certificate of an executed header.
     pub fn add_certificate(&mut self, certified: CertifiedHeader) {
         let block = certified.header.get_block_id();
-        self.retained.retain(|retained| block.round < retained.get_expiry_height());
+        let mut kept_count = 0;
+        self.retained.retain(|retained| {
+            let is_kept = block.round < retained.get_expiry_height(kept_count < MAX_EXTENDED_HEADS);
+            kept_count += usize::from(is_kept);
+            is_kept
+        });
         while let Some(ledger) = self.uncertified.pop_front_if(|x| x.get_last_block() <= block) {
             if ledger.get_last_block() == block && ledger.is_state_committed() {
                 self.head = Some(Arc::new(SnapshotHead { certified, ledger }));
@@ -213,8 +230,9 @@ impl Store {
     }
 
     pub(crate) fn serve_snapshot_parts(&self, ids: &[PartId]) -> PeerResponse {
-        let heads = ids.first().map(|id| self.snapshot_source.lock().renew_heads(id));
-        let encode_part = |id| heads.iter().flatten().find_map(|x| x.ledger.encode_part(id));
+        let heads =
+            self.snapshot_source.lock().renew_heads(&ids[..ids.len().min(MAX_REQUEST_ITEMS)]);
+        let encode_part = |id| heads.iter().find_map(|x| x.ledger.encode_part(id));
         let parts = encode_leading_parts(ids, MAX_PARTS_BYTES, encode_part);
         PeerResponse::SnapshotParts(parts.into_iter().map(Into::into).collect())
     }

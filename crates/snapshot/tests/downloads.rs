@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers")]
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use pelham_execution::{
     AuditError, RepairedBatch, SnapshotOffer, Store, StoreConfig, StoreError,
@@ -881,16 +881,45 @@ fn a_peer_retains_its_snapshot_while_its_parts_are_requested_but_not_for_ever() 
     assert!(age_heights >= 512 + 32 * ids.len(), "the peer has dropped a requested snapshot");
 }
 
+/// Changes the last part, so that no later snapshot has it, and adds [`OFFER_HEIGHTS`] heights.
+fn change_last_part(chain: &mut TestChain, source: &mut TestValidator) {
+    let id = TransferId::from_u128(u128::MAX - u128::from(chain.get_height()));
+    let payment = Instruction {
+        kind: Kind::QueuedTransfer { deadline_ms: 1, is_urgent: false },
+        ..Instruction::new(id, AccountId(0), EUR, 6, &[])
+    };
+    let bundle = chain.sign_bundle(AccountId(5), vec![payment], Vec::new());
+    chain.add_block(vec![vec![bundle]]);
+    (1..OFFER_HEIGHTS).for_each(|_| chain.add_block(Vec::new()));
+    source.catch_up(chain, true).unwrap();
+}
+
 #[test]
-fn requests_make_a_peer_retain_few_snapshots() {
+fn requests_make_a_peer_retain_few_snapshots_and_offer_no_old_one() {
     let Fixture { mut chain, mut source, .. } = build_fixture_with_open_payments();
-    let mut offered_heights = BTreeSet::new();
+    let mut offers = Vec::new();
     while chain.get_height() < 2000 {
+        change_last_part(&mut chain, &mut source);
         let (height, ids) = request_offer(&source.store);
-        offered_heights.insert(height);
-        assert!(has_part(&source.store, *ids.last().unwrap()));
-        (0..OFFER_HEIGHTS).for_each(|_| chain.add_block(Vec::new()));
-        source.catch_up(&chain, true).unwrap();
+        assert!(chain.get_height() < height + OFFER_HEIGHTS, "height {height} is offered");
+        offers.push((height, *ids.last().unwrap()));
+        offers.retain(|(_, id)| has_part(&source.store, *id));
+        let old_count = offers.iter().filter(|x| x.0 + 512 <= chain.get_height()).count();
+        assert!(old_count <= 2 && offers.len() <= 10, "{offers:?}");
     }
-    assert_eq!(offered_heights.len(), 4, "{offered_heights:?}");
+}
+
+#[test]
+fn a_download_extends_the_retention_of_no_other_snapshot() {
+    let Fixture { mut chain, mut source, .. } = build_fixture_with_open_payments();
+    let mut ids = Vec::new();
+    for _ in 0..3 {
+        change_last_part(&mut chain, &mut source);
+        (_, ids) = request_offer(&source.store);
+    }
+    for _ in 0..12 {
+        source.store.handle_peer_request(&PeerRequest::SnapshotParts(ids[1..].to_vec()));
+        change_last_part(&mut chain, &mut source);
+    }
+    assert!(has_part(&source.store, *ids.last().unwrap()));
 }
