@@ -130,10 +130,15 @@ fn measure_selected_files(
 /// The copies of open payments may take this much under any `max_hot_bytes`.
 const MIN_RETAINED_LIMIT_BYTES: u64 = 1 << 20;
 
+fn compute_retained_limit(directory_bytes: u64) -> u64 {
+    (directory_bytes / 4).max(MIN_RETAINED_LIMIT_BYTES)
+}
+
 /// The single mover of a data directory's segments. After an error it may simply be called again.
 #[derive(Debug)]
 pub struct Archiver {
     file_system: Arc<ArchivedFileSystem>,
+    max_hot_bytes: u64,
     /// The last quarter of `max_hot_bytes` is for what is written while segments move.
     target_bytes: u64,
     /// The limit on the copies of open payments, which no move frees.
@@ -150,8 +155,9 @@ impl Archiver {
     pub fn new(file_system: Arc<ArchivedFileSystem>, max_hot_bytes: u64) -> Self {
         Self {
             file_system,
+            max_hot_bytes,
             target_bytes: max_hot_bytes / 4 * 3,
-            max_retained_bytes: (max_hot_bytes / 4).max(MIN_RETAINED_LIMIT_BYTES),
+            max_retained_bytes: compute_retained_limit(max_hot_bytes),
             max_upload_count: 1,
             new_generations: BTreeMap::new(),
             mount_check: None,
@@ -161,6 +167,12 @@ impl Archiver {
     /// Moves up to `max_upload_count` segments of a series at once, each on its own thread.
     pub fn with_concurrent_uploads(self, max_upload_count: u32) -> Self {
         Self { max_upload_count, ..self }
+    }
+
+    /// Limits the copies of open payments by `capacity_bytes` too, if that is below `max_hot_bytes`. It is the size
+    /// to which the directory can grow on its disk.
+    pub fn set_disk_capacity(&mut self, capacity_bytes: u64) {
+        self.max_retained_bytes = compute_retained_limit(self.max_hot_bytes.min(capacity_bytes));
     }
 
     /// Makes the first move, and each check before it, pass `mount_check`.

@@ -313,6 +313,8 @@ impl ArchiveLoop {
         // An archive may be added once the disk is full. There this fails, and segments must still move.
         _ = reserve_space(&self.file_system);
         let Some(archiver) = &mut self.archiver else { return Ok(false) };
+        let StorageReport { hot_bytes, disk_free_bytes, .. } = *self.report.lock();
+        archiver.set_disk_capacity(hot_bytes + disk_free_bytes);
         // On a full disk a move must come first.
         _ = self.file_system.report_damage(store);
         if is_check_due {

@@ -28,8 +28,8 @@ const OPENING_INTERVAL: Height = 50;
 const LAST_OPENING_HEIGHT: Height = 1700;
 /// The payments of all opening heights but the first are cancelled here.
 const CANCELLATION_HEIGHT: Height = 1701;
-/// Those of the payments and of their keys. The bundle starts at position 3, after another one.
-const OPEN_POSITIONS: [u32; 4] = [4, 5, 7, 8];
+/// Those of the payments, of their keys and of two markers. The bundle starts at position 2, after another one.
+const OPEN_POSITIONS: [u32; 6] = [3, 4, 5, 7, 8, 9];
 
 static CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
     let mut chain = TestChain::new(6, 1);
@@ -50,9 +50,18 @@ static CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
                 ]),
             }
         }
-        let other_bundle = chain.generate_bundle(AccountId(2), 3, 30);
-        chain
-            .add_block(vec![vec![other_bundle, chain.sign_bundle(DEBTOR, instructions, payloads)]]);
+        let build_marker = |index: u128| {
+            let id = TransferId::from_u128(u128::from(height) << 8 | 64 | index);
+            Instruction::new_marker(id, [0; 16])
+        };
+        instructions.insert(6, build_marker(0));
+        instructions.insert(1, build_marker(1));
+        let bundles = vec![
+            chain.generate_bundle(AccountId(2), 2, 30),
+            chain.sign_bundle(DEBTOR, instructions, payloads),
+            chain.sign_bundle(DEBTOR, vec![build_marker(2)], Vec::new()),
+        ];
+        chain.add_block(vec![bundles]);
     }
     let cursors = iter_opening_heights().skip(1).flat_map(|x| [4, 7].map(|y| (x, y)));
     let build_cancellation = |(height, position): (Height, u32)| {
@@ -307,7 +316,21 @@ fn known_issue_payment_that_has_ended_before_its_move_gets_no_copy() {
 #[should_panic(expected = "a snapshot does not prove its open payments")]
 fn known_issue_open_payment_of_a_lost_height_has_no_receipt() {
     let fixture = Fixture::from_snapshot(100);
-    let id = CHAIN.get_block(OPENING_INTERVAL).entries[OPEN_POSITIONS[0] as usize].instruction.id;
+    let id = CHAIN.get_block(OPENING_INTERVAL).entries[OPEN_POSITIONS[1] as usize].instruction.id;
     let receipt = fixture.process.validator.store.get_receipt(DEBTOR, id);
     assert!(receipt.is_ok(), "a snapshot does not prove its open payments");
+}
+
+/// The repeat of a link waits for that receipt. See `journal/bug-link-marker-has-no-copy.md`.
+#[test]
+#[should_panic(expected = "the marker needs the archive")]
+fn known_issue_marker_in_another_bundle_gets_no_copy() {
+    let mut fixture = Fixture::new();
+    fixture.execute_to(1500, true);
+    fixture.process.move_segments().unwrap();
+    let id = CHAIN.get_block(OPENING_INTERVAL).entries[11].instruction.id;
+    assert!(fixture.process.validator.store.get_receipt(DEBTOR, id).unwrap().is_some());
+    fixture.restart(Some(ArchiveFault::Outage));
+    let receipt = fixture.process.validator.store.get_receipt(DEBTOR, id);
+    assert!(receipt.is_ok(), "the marker needs the archive");
 }

@@ -35,7 +35,11 @@ static CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
 });
 
 /// If `is_space_low`, the segments move without copies, which are then made from the archive.
-fn archive_chain(is_space_low: bool) -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>) {
+fn archive_chain(
+    is_space_low: bool,
+    max_hot_bytes: u64,
+    capacity_bytes: u64,
+) -> (Arc<MemoryFileSystem>, Arc<MemoryBackend>) {
     let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
     let Process { mut validator, mut archiver, .. } =
         Process::open(&disk, backend.clone()).unwrap();
@@ -48,7 +52,8 @@ fn archive_chain(is_space_low: bool) -> (Arc<MemoryFileSystem>, Arc<MemoryBacken
     // A start updates the copies without waiting for further heights.
     drop((validator, archiver));
     let Process { validator, file_system, .. } = Process::open(&disk, backend.clone()).unwrap();
-    let mut archiver = Archiver::new(file_system, MAX_HOT_BYTES);
+    let mut archiver = Archiver::new(file_system, max_hot_bytes);
+    archiver.set_disk_capacity(capacity_bytes);
     while archiver.move_segment(&validator.store).unwrap() {}
     (disk, backend)
 }
@@ -62,7 +67,7 @@ fn count_receipts(process: &Process) -> Height {
 #[test]
 fn copies_of_many_open_payments_stay_within_max_hot_bytes() {
     for is_space_low in [false, true] {
-        let (disk, backend) = archive_chain(is_space_low);
+        let (disk, backend) = archive_chain(is_space_low, MAX_HOT_BYTES, u64::MAX);
         let process = Process::open(&disk, backend).unwrap();
         let hot_bytes = measure_hot_bytes(&process.file_system).unwrap();
         assert!(hot_bytes < MAX_HOT_BYTES, "hot_bytes {hot_bytes}, is_space_low {is_space_low}");
@@ -70,11 +75,21 @@ fn copies_of_many_open_payments_stay_within_max_hot_bytes() {
     }
 }
 
+#[test]
+fn copies_leave_space_on_a_disk_that_is_smaller_than_max_hot_bytes() {
+    let capacity_bytes = 4 << 20;
+    let (disk, backend) = archive_chain(true, 1 << 30, capacity_bytes);
+    let process = Process::open(&disk, backend).unwrap();
+    let hot_bytes = measure_hot_bytes(&process.file_system).unwrap();
+    assert!(hot_bytes < capacity_bytes, "hot_bytes {hot_bytes}");
+    assert_eq!(count_receipts(&process), PAYMENT_COUNT);
+}
+
 /// See `journal/bug-open-payment-copies-fill-the-disk.md`.
 #[test]
 #[should_panic(expected = "open payments need the archive")]
 fn known_issue_open_payments_beyond_the_limit_on_copies_need_the_archive() {
-    let (disk, backend) = archive_chain(true);
+    let (disk, backend) = archive_chain(true, MAX_HOT_BYTES, u64::MAX);
     *backend.fault.lock() = Some(ArchiveFault::Outage);
     let receipt_count = count_receipts(&Process::open(&disk, backend).unwrap());
     assert!(receipt_count > 0, "no payment has a copy");

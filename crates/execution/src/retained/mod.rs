@@ -1,7 +1,7 @@
 //! Local copies of what open payments need from archived segments.
 //!
 //! The unit is a bundle that has an open payment: the proof of its entries from the first open payment to
-//! the keys of the last, the locations of their payloads, and this validator's chunk. It is copied before
+//! the last with the adjacent keys and markers, the locations of their payloads, and this validator's chunk. It is copied before
 //! a segment of its height moves, and *expires* once the heights of its completions have moved too. No height
 //! is copied while the files have the caller's `max_bytes`, and the archive then serves it.
 //!
@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_crypto::{erasure::Chunk, merkle::PartialTree};
 use pelham_ledger::Ledger;
 use pelham_types::{
-    Entry, EntryRange, HeaderProof, Height,
+    Entry, EntryRange, HeaderProof, Height, Role,
     client_protocol::{BlockEntries, Cursor},
     peer_protocol::BundleAddress,
 };
@@ -258,9 +258,11 @@ impl Store {
             let own =
                 &open[open.partition_point(|x| *x < start)..open.partition_point(|x| *x < end)];
             let (Some(&first), Some(&last)) = (own.first(), own.last()) else { continue };
-            let is_key =
-                |position: &u32| block.entries[*position as usize].instruction.kind.is_key();
-            let positions = first..(last + 1..end).find(|x| !is_key(x)).unwrap_or(end);
+            let is_key_or_marker = |position: &u32| {
+                matches!(block.entries[*position as usize].get_role(), Role::Key | Role::Marker)
+            };
+            let first = (start..first).rev().take_while(is_key_or_marker).last().unwrap_or(first);
+            let positions = first..(last + 1..end).find(|x| !is_key_or_marker(x)).unwrap_or(end);
             let (commitments, payload_ranges): (Vec<_>, Vec<_>) = (positions.clone())
                 .filter_map(|position| block.locate_payload(position))
                 .map(|(commitment, range)| (commitment, range.start as u32..range.end as u32))
