@@ -11,3 +11,4 @@
 **Test.** `readings_after_a_halt_confirm_no_fast_clock` failed before.
 
 **Cost.** In slow rounds a correct clock is confirmed one round later. Two rounds in a row of over 5 s still confirm a clock that is fast by the shorter one, up to 20 s.
+`known_issue_two_slow_rounds_in_a_row_confirm_a_fast_clock` shows that.

@@ -11,4 +11,4 @@
 **Tests.** `requests_make_a_peer_retain_few_snapshots_and_offer_no_old_one` failed before. It replaces a test that expected the old offers. `a_download_extends_the_retention_of_no_other_snapshot` guards the last condition.
 
 **Cost.** A peer holds up to two old ledgers, and eight of the last 512 heights. While other requesters occupy both extensions, a slow download chooses again every 512 heights with its verified parts.
-It then finishes only if its link is faster than the parts change.
+It then finishes only if its link is faster than the parts change. `known_issue_other_requesters_occupy_both_extended_snapshots` shows the dropped snapshot.

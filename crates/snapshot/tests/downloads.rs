@@ -923,3 +923,29 @@ fn a_download_extends_the_retention_of_no_other_snapshot() {
     }
     assert!(has_part(&source.store, *ids.last().unwrap()));
 }
+
+/// Requests the last part of each of `download_count` snapshots for 768 heights. Returns whether the
+/// newest one is then retained.
+fn is_newest_download_retained(download_count: usize) -> bool {
+    let Fixture { mut chain, mut source, .. } = build_fixture_with_open_payments();
+    let mut ids = Vec::new();
+    for _ in 0..download_count {
+        change_last_part(&mut chain, &mut source);
+        ids.push(*request_offer(&source.store).1.last().unwrap());
+    }
+    for _ in 0..12 {
+        for id in &ids {
+            source.store.handle_peer_request(&PeerRequest::SnapshotParts(vec![*id]));
+        }
+        change_last_part(&mut chain, &mut source);
+    }
+    has_part(&source.store, *ids.last().unwrap())
+}
+
+/// See `journal/bug-requests-age-the-offered-snapshot.md`.
+#[test]
+#[should_panic(expected = "a snapshot was dropped during its download")]
+fn known_issue_other_requesters_occupy_both_extended_snapshots() {
+    assert!(is_newest_download_retained(2));
+    assert!(is_newest_download_retained(3), "a snapshot was dropped during its download");
+}

@@ -397,6 +397,22 @@ mod tests {
         }
     }
 
+    /// See `journal/bug-halt-confirms-fast-clocks.md`.
+    #[test]
+    #[should_panic(expected = "two slow rounds confirmed a fast clock")]
+    fn known_issue_two_slow_rounds_in_a_row_confirm_a_fast_clock() {
+        let mut clock = start_clock(12_000);
+        clock.require_confirmation(0, 3);
+        let errors_ms = [0, 15_000, 30_000].map(|elapsed_ms| {
+            for peer in ValidatorIndex::iter_first(3) {
+                clock.record_peer_reading(1000 * elapsed_ms, peer, START_MS + elapsed_ms);
+            }
+            read_error_ms(&mut clock, elapsed_ms, 12_000, build_running_ledger(elapsed_ms))
+        });
+        assert_eq!(errors_ms[..2], [-2000; 2]);
+        assert_eq!(errors_ms[2], -2000, "two slow rounds confirmed a fast clock");
+    }
+
     #[test]
     fn correct_clock_is_confirmed_once_execution_has_caught_up() {
         let mut clock = start_clock(0);
