@@ -88,7 +88,9 @@ pub enum NetworkRestartError {
         "validator {validator} has executed height {executed}, but the reports prove only height \
          {base}; add a receipt of height {executed} to the directory, or find a disk or a backup that \
          holds the later blocks; failing both, present all receipts, pass --receipts-complete \
-         and --absent {validator}, and start that validator with an empty data directory"
+         and --absent {validator}, and move its data directory aside before it starts, but only if \
+         fewer than q - k validators are then lost, absent or Byzantine, or the other disks hold its \
+         certified height, because --absent omits its blocks and certificates from the plan"
     )]
     ExecutedAboveBase { validator: ValidatorIndex, executed: Height, base: Height },
 }
