@@ -265,8 +265,7 @@ impl Driver {
             }
             (ServerMessage::PartlyExecuted, Some(bundle)) => {
                 if is_repeat && !bundle.has_entry {
-                    let gateway_count = self.router.get_responsive_gateways().len();
-                    if !self.repeats.record_denial(id, gateway, gateway_count) {
+                    if !self.repeats.record_denial(id, gateway) {
                         return true;
                     }
                     bundle.claimant.into_iter().for_each(|x| self.router.record_failure(x));

@@ -69,6 +69,8 @@ struct Repeat {
     /// The latest request, unless it has timed out: its gateway and its deadline.
     request: Option<(ValidatorIndex, u64)>,
     asked_gateways: MemberSet,
+    /// Whether a request to each responsive gateway has ended without the receipts.
+    has_asked_all: bool,
     request_count: u32,
     first_request_at_ms: Option<u64>,
 }
@@ -121,18 +123,14 @@ impl RepeatQueue {
         self.bundles.entry(id).and_modify(|repeat| _ = repeat.disputers.insert(gateway));
     }
 
-    /// Records that `gateway`, one of `gateway_count` responsive ones, has found no entry for bundle `id`. Returns
-    /// whether that refutes the list of used ids. It has no proof either, so another gateway must agree.
-    pub fn record_denial(
-        &mut self,
-        id: BundleId,
-        gateway: ValidatorIndex,
-        gateway_count: usize,
-    ) -> bool {
+    /// Records that `gateway` has found no entry for bundle `id`. Returns whether that refutes the list of used
+    /// ids. It has no proof either, so another gateway must agree, unless none has supplied the receipts.
+    pub fn record_denial(&mut self, id: BundleId, gateway: ValidatorIndex) -> bool {
         let Some(repeat) = self.bundles.get_mut(&id) else { return false };
         repeat.disputers.insert(gateway);
         repeat.request.take_if(|(asked, _)| *asked == gateway);
-        repeat.asked_gateways.contains(gateway) && repeat.disputers.len() >= gateway_count.min(2)
+        repeat.asked_gateways.contains(gateway)
+            && (repeat.disputers.len() > 1 || repeat.has_asked_all)
     }
 
     pub fn remove_bundle(&mut self, id: BundleId) {
@@ -181,7 +179,12 @@ impl RepeatQueue {
                     return requests;
                 }
                 if responsive.subtract(&repeat.asked_gateways).is_empty() {
-                    repeat.asked_gateways = MemberSet::default();
+                    // The first repetition goes to the disputers, whose denial now suffices.
+                    let others = responsive.subtract(&repeat.disputers);
+                    let is_first = !std::mem::replace(&mut repeat.has_asked_all, true);
+                    let skips_others = is_first && others != responsive;
+                    repeat.asked_gateways =
+                        if skips_others { others } else { MemberSet::default() };
                 }
                 let candidates = idle.subtract(&repeat.asked_gateways);
                 let (earlier, later) = gateways.split_at(self.request_count % gateways.len());
@@ -275,9 +278,26 @@ mod tests {
     fn one_gateway_cannot_refute_a_list_of_used_ids_and_another_is_asked_at_once() {
         let (mut queue, gateways) = (create_queue(1), [0, 1, 2].map(ValidatorIndex));
         assert_eq!(queue.poll_requests(0, &gateways), [(0, gateways[0])]);
-        assert_eq!([(); 2].map(|()| queue.record_denial(0, gateways[0], 3)), [false; 2]);
+        assert_eq!([(); 2].map(|()| queue.record_denial(0, gateways[0])), [false; 2]);
         assert_eq!(queue.poll_requests(0, &gateways), [(0, gateways[1])]);
-        assert_eq!([2, 1].map(|index| queue.record_denial(0, gateways[index], 3)), [false, true]);
+        assert_eq!([2, 1].map(|index| queue.record_denial(0, gateways[index])), [false, true]);
+    }
+
+    #[test]
+    fn one_denial_suffices_once_all_other_gateways_have_timed_out() {
+        let gateways = [0, 1, 2, 3, 4, 5, 6].map(ValidatorIndex);
+        for honest_gateway in gateways {
+            let mut queue = create_queue(1);
+            let refutation_ms = (0..60_000).step_by(50).find(|&now_ms| {
+                queue.poll_requests(now_ms, &gateways) == [(0, honest_gateway)]
+                    && queue.record_denial(0, honest_gateway)
+            });
+            assert!(
+                refutation_ms.is_some_and(|x| x <= 3 * 500 + 3 * 1000 + 2000),
+                "{refutation_ms:?}"
+            );
+            assert_eq!(queue.request_count, gateways.len() + 1);
+        }
     }
 
     #[test]
