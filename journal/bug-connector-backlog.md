@@ -13,7 +13,7 @@ An open-loop generator then loaded `pelham connector` on one core, with 6 valida
 | HTTP/1.1 requests were never refused | They were not counted |
 
 **Fix.** Each thread has one queue for payments whose bodies have arrived, for both protocols and weighted by size. Only 32 are in the scheduler at a time, so sockets, refusals, answers and controls go first, and the queue can hold 300 ms.
-Bodies of up to 1 MiB are parsed in their turn. Paused sockets resume in their order. `POST /v1/transfers` bypasses the router, which took half of a refusal's time.
+Bodies of up to 1 MiB are parsed in their turn, [long XML on another thread](bug-long-message-blocks-its-worker.md). Paused sockets [resume](bug-paused-socket-reads-once.md) in their order. `POST /v1/transfers` bypasses the router, which took half of a refusal's time.
 
 **The trade-off remains.** A refusal takes a fifth of a payment's time, and a third over HTTP/1.1. Done in full, a tenfold load would leave nothing for payments.
 So a thread refuses while that keeps up: to about 2.5 times its capacity, or 1.3 times for single payments over HTTP/1.1. Beyond that the excess waits at its callers, and refusals get under a tenth of the time.

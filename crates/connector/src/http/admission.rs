@@ -1,5 +1,5 @@
-//! Refuses with 429 what cannot be served, and queues nothing. The client's window decides how many
-//! transfers settle in time. The limits here only bound the memory and CPU time that requests hold.
+//! Refuses with 429 what cannot be served. The client's window decides how many transfers settle in
+//! time. The limits here only bound the memory and CPU time that requests hold.
 
 use std::sync::{Arc, LazyLock};
 
@@ -10,13 +10,13 @@ use pelham_iso20022::MAX_MESSAGE_BYTES;
 use pelham_payments::{Settler, Submission};
 use pelham_types::MAX_PAYLOAD_BYTES;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit},
     task::JoinSet,
     time::Instant,
 };
 
 use super::{
-    body::{MAX_JSON_BYTES, START_BYTES, discard_request, read_body},
+    body::{MAX_INLINE_BYTES, MAX_JSON_BYTES, START_BYTES, discard_request, read_body},
     error::{ApiError, WAITING_TRANSFERS},
     response::ResponsePermit,
     retry_delay::RetryDelay,
@@ -34,6 +34,11 @@ const MAX_SINGLE_BODY_BYTES: u64 = 2 * MAX_PAYLOAD_BYTES as u64;
 const MAX_BULK_READ_COUNT: usize = 64;
 /// Event streams stay open, so they have a limit of their own and cannot starve other reads.
 const MAX_STREAM_COUNT: usize = 64;
+
+const WAITING_REQUESTS: &str = "requests for this connector's cores";
+
+/// Holds up the later payments of a worker.
+pub(super) type StartPermit = Option<SemaphorePermit<'static>>;
 
 /// The remaining capacity. A permit returns its share when it is dropped.
 pub(super) struct Admission {
@@ -132,40 +137,42 @@ impl Admission {
         &self,
         request: Request,
     ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        let (is_bulk, version) = (is_bulk_request(&request), request.version());
-        if let Err(error) = self.check_capacity(is_bulk) {
+        let (declared_bytes, version) = (request.body().size_hint().lower(), request.version());
+        if let Err(error) = self.check_start(declared_bytes, version) {
             discard_request(request);
-            return Err(self.record_refusal(error));
+            return Err(error);
         }
         let body = self.read_body(request).await?;
-        self.wait_for_start(&body.0, is_bulk, version).await?;
+        drop(self.wait_for_start(&body.0, declared_bytes, version).await?);
         Ok(body)
     }
 
     /// Like [`Self::read_payments`] for an ISO 20022 message. Its start is always read, because a pacs.002
-    /// is exempt: two overloaded banks would let each other's reservations expire.
+    /// is exempt: two overloaded banks would let each other's reservations expire. The caller holds the
+    /// [`StartPermit`] while it parses the message.
     pub(super) async fn read_message(
         &self,
         request: Request,
-    ) -> Result<(Bytes, OwnedSemaphorePermit), ApiError> {
-        let (is_bulk, version) = (is_bulk_request(&request), request.version());
-        let check_start = |body: &[u8]| match self.check_capacity(is_bulk) {
-            Err(error) if !may_have_answers(body) => Err(self.record_refusal(error)),
-            _ => Ok(()),
+    ) -> Result<(Bytes, OwnedSemaphorePermit, StartPermit), ApiError> {
+        let (declared_bytes, version) = (request.body().size_hint().lower(), request.version());
+        let check_start = |body: &[u8]| match may_have_answers(body) {
+            true => Ok(()),
+            false => self.check_start(declared_bytes, version),
         };
         let reserve_bytes = |count| self.reserve_bytes(count);
         let (body, permit) =
             read_body(request, MAX_MESSAGE_BYTES, reserve_bytes, check_start).await?;
-        if !may_have_answers(&body) {
-            self.wait_for_start(&body, is_bulk, version).await?;
-        }
-        Ok((body, permit))
+        let start_permit = match may_have_answers(&body) {
+            true => None,
+            false => self.wait_for_start(&body, declared_bytes, version).await?,
+        };
+        Ok((body, permit, start_permit))
     }
 
     /// Refuses a message that was admitted as a pacs.002, if it has no answers and there is no capacity.
     pub(super) fn check_exemption(&self, body: &[u8], answer_count: usize) -> Result<(), ApiError> {
         match answer_count == 0 && may_have_answers(body) {
-            true => self.check_capacity(false).map_err(|error| self.record_refusal(error)),
+            true => self.check_capacity(0).map_err(|error| self.record_refusal(error)),
             false => Ok(()),
         }
     }
@@ -176,27 +183,37 @@ impl Admission {
         if submission.is_refused() { Err(refuse()) } else { Ok(()) }
     }
 
+    /// Fails if there is no capacity for a payment whose body of `declared_bytes` may still be on its way.
+    fn check_start(&self, declared_bytes: u64, version: Version) -> Result<(), ApiError> {
+        if find_backlog().is_some_and(|x| x.refuse_request(declared_bytes as usize, version)) {
+            return Err(self.record_refusal(ApiError::from_overload(WAITING_REQUESTS)));
+        }
+        self.check_capacity(declared_bytes).map_err(|error| self.record_refusal(error))
+    }
+
     /// Waits for the CPU time for a payment whose body has arrived, unless there is no capacity for it.
     async fn wait_for_start(
         &self,
         body: &[u8],
-        is_bulk: bool,
+        declared_bytes: u64,
         version: Version,
-    ) -> Result<(), ApiError> {
-        if let Some(backlog) = find_backlog()
-            && !backlog.wait_for_start(body.len(), version).await
-        {
-            let error = ApiError::from_overload("requests for this connector's cores");
-            return Err(self.record_refusal(error));
-        }
+    ) -> Result<StartPermit, ApiError> {
+        let refuse = || self.record_refusal(ApiError::from_overload(WAITING_REQUESTS));
+        let permit = match find_backlog() {
+            Some(backlog) => {
+                Some(backlog.wait_for_start(body.len(), version).await.ok_or_else(refuse)?)
+            }
+            None => None,
+        };
         // Many requests may have passed the first check meanwhile.
-        self.check_capacity(is_bulk).map_err(|error| self.record_refusal(error))?;
+        self.check_capacity(declared_bytes).map_err(|error| self.record_refusal(error))?;
         self.retry_delay.record_admission();
-        Ok(())
+        Ok(permit.filter(|_| body.len() <= MAX_INLINE_BYTES))
     }
 
-    fn check_capacity(&self, is_bulk: bool) -> Result<(), ApiError> {
+    fn check_capacity(&self, declared_bytes: u64) -> Result<(), ApiError> {
         self.settler.check_capacity()?;
+        let is_bulk = declared_bytes > MAX_SINGLE_BODY_BYTES;
         Ok(if is_bulk { self.settler.check_bulk_capacity() } else { Ok(()) }?)
     }
 
@@ -207,10 +224,6 @@ impl Admission {
     fn reserve_bytes(&self, count: usize) -> Result<OwnedSemaphorePermit, ApiError> {
         acquire_permits(&self.body_bytes, count, "pending request bytes")
     }
-}
-
-fn is_bulk_request(request: &Request) -> bool {
-    request.body().size_hint().lower() > MAX_SINGLE_BODY_BYTES
 }
 
 /// Returns whether the start of `body` names the body element of a pacs.002.
@@ -226,4 +239,40 @@ fn acquire_permits(
 ) -> Result<OwnedSemaphorePermit, ApiError> {
     let permit = Arc::clone(semaphore).try_acquire_many_owned(count as u32);
     permit.map_err(|_| ApiError::from_overload(resource))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io, time::Duration};
+
+    use axum::body::Body;
+    use futures_util::{FutureExt, StreamExt, stream};
+    use pelham_client::Client;
+    use pelham_types::{AccountId, FaultBounds, Network, development::DevelopmentNetwork};
+
+    use super::*;
+    use crate::http::{backlog::Backlog, worker::set_backlog};
+
+    #[tokio::test]
+    async fn a_lack_of_cpu_time_refuses_a_payment_before_its_body_has_arrived() {
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        let DevelopmentNetwork { genesis, client_keys, .. } =
+            DevelopmentNetwork::generate(bounds, &mut rand::rng());
+        let network = Arc::new(Network::new(genesis).unwrap());
+        let client = Client::new(network, AccountId(0), client_keys[0].clone(), Default::default());
+        let admission = Admission::new(1, Settler::new(client.unwrap(), Duration::MAX));
+        let build_request = || {
+            let start = stream::iter([io::Result::Ok(vec![b' '; START_BYTES])]);
+            Request::new(Body::from_stream(start.chain(stream::pending())))
+        };
+        for (backlog, expected) in
+            [(Backlog::default(), None), (Backlog::from_overload(100.0), Some(true))]
+        {
+            set_backlog(Box::leak(Box::new(backlog)));
+            let payments = admission.read_payments(build_request()).now_or_never();
+            assert_eq!(payments.map(|result| result.is_err()), expected);
+            let message = admission.read_message(build_request()).now_or_never();
+            assert_eq!(message.map(|result| result.is_err()), expected);
+        }
+    }
 }

@@ -4,19 +4,24 @@
 //! backlog, and neither a refusal nor a request with priority waits behind that. See
 //! `journal/bug-connector-backlog.md`.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
 
 use axum::http::Version;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, oneshot},
+    sync::{Semaphore, SemaphorePermit, oneshot},
     task::yield_now,
     time::Instant,
 };
 
 use super::body::MAX_INLINE_BYTES;
 
-/// A request's *cost* is 1, and 1 for each this many bytes of its body that the thread itself parses.
+/// A request's *cost* is 1, and 1 for each this many bytes of its body, up to [`MAX_INLINE_BYTES`].
 const BYTES_PER_COST: usize = 4096;
 /// The most cost in the scheduler's queue, unless one request has more. Other tasks wait for only that.
 const MAX_SCHEDULED_COST: u32 = 32;
@@ -64,6 +69,43 @@ struct BacklogState {
 /// Counts a request's cost as queued, until it is dropped.
 struct QueuedRequest<'a>(&'a Backlog, u32);
 
+/// One socket's position among the paused ones.
+pub(super) enum ReadPause {
+    Inactive,
+    Waiting(oneshot::Receiver<()>),
+    /// An HTTP/1.1 socket is reading its one request, which may take thousands of reads.
+    Resumed,
+}
+
+impl ReadPause {
+    /// Is ready once a readable socket may be read. `is_multiplexed` limits each resumption to one read.
+    pub fn poll_resumption(
+        &mut self,
+        context: &mut Context<'_>,
+        backlog: &Backlog,
+        is_multiplexed: bool,
+    ) -> Poll<()> {
+        if is_multiplexed {
+            self.record_response();
+        }
+        if let Self::Inactive = self {
+            *self = backlog.pause_read().map_or(Self::Inactive, Self::Waiting);
+        }
+        if let Self::Waiting(signal) = self {
+            ready!(Pin::new(signal).poll(context)).ok();
+            *self = Self::Resumed;
+        }
+        Poll::Ready(())
+    }
+
+    /// Ends a resumption, so that the next request can be paused.
+    pub fn record_response(&mut self) {
+        if let Self::Resumed = self {
+            *self = Self::Inactive;
+        }
+    }
+}
+
 impl Default for Backlog {
     fn default() -> Self {
         Self {
@@ -74,17 +116,27 @@ impl Default for Backlog {
 }
 
 impl Backlog {
-    /// Waits until the earlier requests have started. Returns false at once if this one must be refused.
-    pub async fn wait_for_start(&self, body_bytes: usize, version: Version) -> bool {
-        let cost = 1 + (body_bytes.min(MAX_INLINE_BYTES) / BYTES_PER_COST) as u32;
+    /// Returns whether a request that declares `body_bytes` must be refused before its body is read.
+    pub fn refuse_request(&self, body_bytes: usize, version: Version) -> bool {
+        self.state.lock().refuse_request(compute_cost(body_bytes), version)
+    }
+
+    /// Waits until the earlier requests have started. Returns `None` at once if this one must be refused.
+    /// Later requests wait for the permit, so that a parser on another thread is part of the backlog too.
+    pub async fn wait_for_start(
+        &self,
+        body_bytes: usize,
+        version: Version,
+    ) -> Option<SemaphorePermit<'_>> {
+        let cost = compute_cost(body_bytes);
         if !self.state.lock().add_request(cost, version) {
-            return false;
+            return None;
         }
         let _queued = QueuedRequest(self, cost);
-        let _permit = self.scheduled_cost.acquire_many(cost.min(MAX_SCHEDULED_COST)).await;
+        let permit = self.scheduled_cost.acquire_many(cost.min(MAX_SCHEDULED_COST)).await;
         // Runnable tasks and readable sockets go first. Otherwise the backlog would stay among those.
         yield_now().await;
-        true
+        Some(permit.expect("the semaphore is never closed"))
     }
 
     /// Returns whether the expected wait of a new request is above `limit`.
@@ -93,7 +145,7 @@ impl Backlog {
     }
 
     /// Returns the signal that a socket must await before its next read, if any.
-    pub fn pause_read(&self) -> Option<oneshot::Receiver<()>> {
+    fn pause_read(&self) -> Option<oneshot::Receiver<()>> {
         let mut state = self.state.lock();
         (!state.paused_reads.is_empty() || state.must_pause_reads()).then(|| {
             let (sender, receiver) = oneshot::channel();
@@ -119,11 +171,19 @@ impl BacklogState {
         self.refusal_credit <= 0.0 && self.exceeds_time(MAX_QUEUE_TIME)
     }
 
-    /// Returns whether a new request of `cost` is queued, and not refused.
-    fn add_request(&mut self, cost: u32, version: Version) -> bool {
-        if self.refusal_credit > 0.0 && self.exceeds_time(MAX_QUEUE_TIME) {
+    /// Returns whether a new request of `cost` is refused, and charges that refusal.
+    fn refuse_request(&mut self, cost: u32, version: Version) -> bool {
+        let is_refused = self.refusal_credit > 0.0 && self.exceeds_time(MAX_QUEUE_TIME);
+        if is_refused {
             let surcharge = if version < Version::HTTP_2 { HTTP1_REFUSAL_COST } else { 0 };
             self.refusal_credit -= f64::from(cost + surcharge);
+        }
+        is_refused
+    }
+
+    /// Returns whether a new request of `cost` is queued, and not refused.
+    fn add_request(&mut self, cost: u32, version: Version) -> bool {
+        if self.refuse_request(cost, version) {
             return false;
         }
         let ratio = if self.paused_at.is_some() { PAUSED_REFUSAL_RATIO } else { REFUSAL_RATIO };
@@ -149,6 +209,10 @@ impl BacklogState {
     }
 }
 
+fn compute_cost(body_bytes: usize) -> u32 {
+    1 + (body_bytes.min(MAX_INLINE_BYTES) / BYTES_PER_COST) as u32
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::{
@@ -157,6 +221,16 @@ mod tests {
     };
 
     use super::*;
+
+    impl Backlog {
+        /// Returns a backlog whose expected wait is an excess.
+        pub fn from_overload(refusal_credit: f64) -> Self {
+            let (queued_cost, unit_time) = (1000, MAX_QUEUE_TIME / 300);
+            let state =
+                BacklogState { queued_cost, unit_time, refusal_credit, ..Default::default() };
+            Self { state: state.into(), ..Self::default() }
+        }
+    }
 
     const PAYMENT_US: u64 = 100;
     const REFUSAL_US: u64 = 20;
@@ -254,13 +328,31 @@ mod tests {
         assert!(signals.iter().all(|signal| !signal.is_empty()) && backlog.pause_read().is_none());
     }
 
+    #[test]
+    fn a_resumed_socket_reads_its_whole_request_unless_it_is_multiplexed() {
+        for is_multiplexed in [false, true] {
+            let (backlog, mut pause) = (Backlog::from_overload(0.0), ReadPause::Inactive);
+            let may_read = |pause: &mut ReadPause| {
+                let mut context = Context::from_waker(std::task::Waker::noop());
+                pause.poll_resumption(&mut context, &backlog, is_multiplexed).is_ready()
+            };
+            assert!(!may_read(&mut pause));
+            backlog.state.lock().paused_reads.pop_front().unwrap().send(()).unwrap();
+            assert!(may_read(&mut pause));
+            assert_eq!(may_read(&mut pause), !is_multiplexed);
+            pause.record_response();
+            assert!(!may_read(&mut pause));
+            assert_eq!(backlog.state.lock().paused_reads.len(), 1);
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn another_task_waits_only_for_the_scheduled_requests() {
         let (backlog, started_count) = (Arc::new(Backlog::default()), Arc::new(AtomicU32::new(0)));
         let requests = Vec::from_iter((0..200).map(|_| {
             let (backlog, started_count) = (Arc::clone(&backlog), Arc::clone(&started_count));
             tokio::spawn(async move {
-                assert!(backlog.wait_for_start(2048, Version::HTTP_2).await);
+                assert!(backlog.wait_for_start(2048, Version::HTTP_2).await.is_some());
                 started_count.fetch_add(1, Relaxed);
             })
         }));

@@ -29,8 +29,10 @@ const MIN_BYTES_PER_SECOND: usize = 1 << 20;
 const MAX_PREALLOCATED_BYTES: u64 = 16 << 10;
 /// The start of a body, which tells its kind.
 pub(super) const START_BYTES: usize = 16 << 10;
-/// Parsing this many bytes takes about 10 ms.
+/// Parsing this much JSON takes about 10 ms.
 pub(super) const MAX_INLINE_BYTES: usize = 1 << 20;
+/// The same for the slowest XML.
+const MAX_INLINE_XML_BYTES: usize = 64 << 10;
 
 /// Reads up to `max_bytes`, and calls `reserve_bytes` as they arrive, so that a stalled sender holds
 /// only what it has sent. Calls `check_start` with the first [`START_BYTES`] or more, or the whole body.
@@ -100,14 +102,28 @@ fn discard_body(mut body: Body) {
 /// at most the size of one message, because a message's tree takes about eight times its size.
 pub(super) fn run_cpu_job<T>(size_bytes: usize, job: impl FnOnce() -> T) -> T {
     static FREE_BYTES: Semaphore = Semaphore::const_new(MAX_MESSAGE_BYTES);
-    if size_bytes <= MAX_INLINE_BYTES
-        || Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
-    {
+    match size_bytes {
+        ..=MAX_INLINE_BYTES => job(),
+        _ => run_blocking_job(&FREE_BYTES, size_bytes.min(MAX_MESSAGE_BYTES), job),
+    }
+}
+
+/// Like [`run_cpu_job`] for XML. A job of up to [`MAX_INLINE_BYTES`] waits for no larger one, because
+/// queued payments wait for it.
+pub(super) fn run_xml_job<T>(size_bytes: usize, job: impl FnOnce() -> T) -> T {
+    static FREE_BYTES: Semaphore = Semaphore::const_new(32 * MAX_INLINE_BYTES);
+    match size_bytes > MAX_INLINE_XML_BYTES && size_bytes <= MAX_INLINE_BYTES {
+        true => run_blocking_job(&FREE_BYTES, size_bytes, job),
+        false => run_cpu_job(size_bytes, job),
+    }
+}
+
+fn run_blocking_job<T>(free_bytes: &Semaphore, size_bytes: usize, job: impl FnOnce() -> T) -> T {
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
         return job();
     }
     block_in_place(|| {
-        let reservation = FREE_BYTES.acquire_many(size_bytes.min(MAX_MESSAGE_BYTES) as u32);
-        let _permit = Handle::current().block_on(reservation);
+        let _permit = Handle::current().block_on(free_bytes.acquire_many(size_bytes as u32));
         job()
     })
 }
@@ -115,4 +131,19 @@ pub(super) fn run_cpu_job<T>(size_bytes: usize, job: impl FnOnce() -> T) -> T {
 fn build_size_error(max_bytes: usize) -> ApiError {
     let message = format!("the body exceeds {max_bytes} bytes; split it into several requests");
     ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn other_tasks_run_while_a_long_message_is_parsed() {
+        let parse_message = async {
+            let (sender, receiver) = std::sync::mpsc::channel();
+            tokio::spawn(async move { sender.send(()) });
+            run_xml_job(MAX_INLINE_XML_BYTES + 1, || receiver.recv_timeout(BODY_TIMEOUT))
+        };
+        assert_eq!(tokio::spawn(parse_message).await.unwrap(), Ok(()));
+    }
 }

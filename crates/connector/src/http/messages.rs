@@ -25,7 +25,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Service,
-    body::run_cpu_job,
+    body::{run_cpu_job, run_xml_job},
     error::ApiError,
     extract::{Query, parse_json},
     funding::add_approval,
@@ -236,7 +236,7 @@ fn extract_xml(body: Bytes) -> Result<MessageBody, String> {
 
 fn render_document(report: &StatusReport) -> Vec<u8> {
     // A status takes about as long as 64 bytes of a message.
-    run_cpu_job(64 * report.statuses.as_ref().map_or(0, Vec::len), || render_report(report))
+    run_xml_job(64 * report.statuses.as_ref().map_or(0, Vec::len), || render_report(report))
 }
 
 fn build_xml_response(report: StatusReport) -> Response {
@@ -251,11 +251,12 @@ async fn settle_message(
     extract_message: fn(Bytes) -> Result<MessageBody, String>,
     purpose: Purpose,
 ) -> Result<StatusReport, ApiError> {
-    let (body, permit) = service.admission.read_message(request).await?;
+    let (body, permit, mut start_permit) = service.admission.read_message(request).await?;
     let (body, legs) = run_cpu_job(body.len(), || extract_message(body))
         .map_err(ApiError::from_invalid_request)?;
     let link = match purpose {
         Purpose::Submit { terms, is_linked } if is_linked || legs.is_some() => {
+            start_permit = None;
             Box::pin(resolve_link(&service, terms, (&body, legs))).await?
         }
         _ => None,
@@ -264,7 +265,7 @@ async fn settle_message(
     let prepare = move |configuration: &Configuration| {
         let routing = get_routing(&owner.client, configuration);
         let mut message =
-            run_cpu_job(bytes.len(), || PreparedMessage::new(routing, member, &bytes));
+            run_xml_job(bytes.len(), || PreparedMessage::new(routing, member, &bytes));
         if let Purpose::Submit { terms, .. } = purpose {
             message.select_mode(terms.mode);
         }
@@ -277,6 +278,7 @@ async fn settle_message(
     };
     let configuration = service.get_configuration();
     let mut message = prepare(&configuration);
+    drop(start_permit);
     service.admission.check_exemption(&body, message.count_answers())?;
     let permits = (
         service.admission.reserve_transfers(message.iter_payloads(), permit)?,
@@ -350,7 +352,7 @@ async fn resolve_link(
         return Err(refusal);
     };
     let routing = get_routing(&service.client, &configuration);
-    let message = run_cpu_job(message.len(), || PreparedMessage::new(routing, member, message));
+    let message = run_xml_job(message.len(), || PreparedMessage::new(routing, member, message));
     match message.has_certified_legs(&service.settler.begin_submission(), &legs).await {
         Ok(true) => Ok(None),
         Ok(false) => Err(refusal),

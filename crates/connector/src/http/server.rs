@@ -258,7 +258,7 @@ async fn serve_socket(
     socket.set_nodelay(true)?;
     let peer = socket.peer_addr()?;
     let stream_signal = Arc::new(AtomicBool::new(false));
-    let socket = CallerSocket::new(socket, placement.worker, stream_signal.clone());
+    let socket = CallerSocket::new(socket, Arc::clone(&placement), stream_signal.clone());
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let socket = Box::pin(socket);
@@ -321,6 +321,7 @@ async fn serve_http(
     });
     let mut stream = BufReader::with_capacity(HTTP2_PREFIX.len(), stream);
     if timeout(HEADER_TIMEOUT, stream.fill_buf()).await?? == HTTP2_PREFIX {
+        placement.is_multiplexed.store(true, Ordering::Relaxed);
         let stream = WriteBuffer::new(stream);
         let connection = http2::Builder::new(StreamExecutor::new(placement))
             .timer(TokioTimer::new())

@@ -25,32 +25,36 @@ use rustix::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    sync::oneshot,
     time::{Sleep, sleep},
 };
 
-use super::{response::WRITE_TIMEOUT, worker::Worker};
+use super::{backlog::ReadPause, response::WRITE_TIMEOUT, worker::Placement};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct CallerSocket {
     stream: TcpStream,
-    worker: &'static Worker,
+    placement: Arc<Placement>,
     /// Set when an event stream starts, and cleared by the next write.
     needs_user_timeout: Arc<AtomicBool>,
     /// Exists while `stream` is not writable. It stays elapsed until the send buffer is full again.
     retry_timer: Option<Pin<Box<Sleep>>>,
-    /// Exists while the backlog of requests pauses reads.
-    resume_signal: Option<oneshot::Receiver<()>>,
+    read_pause: ReadPause,
 }
 
 impl CallerSocket {
     pub fn new(
         stream: TcpStream,
-        worker: &'static Worker,
+        placement: Arc<Placement>,
         needs_user_timeout: Arc<AtomicBool>,
     ) -> Self {
-        Self { stream, worker, needs_user_timeout, retry_timer: None, resume_signal: None }
+        Self {
+            stream,
+            placement,
+            needs_user_timeout,
+            retry_timer: None,
+            read_pause: ReadPause::Inactive,
+        }
     }
 }
 
@@ -60,14 +64,10 @@ impl AsyncRead for CallerSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.resume_signal.is_none() {
-            ready!(self.stream.poll_read_ready(context))?;
-            self.resume_signal = self.worker.backlog.pause_read();
-        }
-        if let Some(signal) = &mut self.resume_signal {
-            ready!(Pin::new(signal).poll(context)).ok();
-            self.resume_signal = None;
-        }
+        ready!(self.stream.poll_read_ready(context))?;
+        let (backlog, is_multiplexed) =
+            (self.placement.worker.backlog, self.placement.is_multiplexed.load(Relaxed));
+        ready!(self.read_pause.poll_resumption(context, backlog, is_multiplexed));
         Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
@@ -86,6 +86,7 @@ impl AsyncWrite for CallerSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.read_pause.record_response();
         if self.needs_user_timeout.swap(false, Relaxed) {
             set_tcp_user_timeout(&self.stream, WRITE_TIMEOUT.as_millis() as u32)?;
         }

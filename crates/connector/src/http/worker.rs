@@ -52,7 +52,11 @@ pub(super) struct Worker {
 /// Where one connection and its requests run.
 pub(super) struct Placement {
     pub worker: &'static Worker,
+    /// Whether the connection uses HTTP/2.
+    pub is_multiplexed: AtomicBool,
     has_stream: AtomicBool,
+    /// Whether the next request to be spawned is an event stream.
+    is_stream_next: AtomicBool,
 }
 
 /// Returns the runtime for event streams. It has as many threads as that of the first caller, whose
@@ -73,6 +77,11 @@ pub(super) fn find_backlog() -> Option<&'static Backlog> {
     BACKLOG.get()
 }
 
+/// Makes `backlog` that of the current thread.
+pub(super) fn set_backlog(backlog: &'static Backlog) {
+    BACKLOG.set(Some(backlog));
+}
+
 /// Serves a connection on the worker that has the fewest, until it has an event stream.
 pub(super) fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
     serve: impl FnOnce(Arc<Placement>) -> F,
@@ -80,7 +89,7 @@ pub(super) fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
     let worker = WORKERS.iter().min_by_key(|worker| worker.connection_count.load(Relaxed));
     let worker = worker.expect("a runtime has a thread");
     worker.connection_count.fetch_add(1, Relaxed);
-    let placement = Arc::new(Placement { worker, has_stream: false.into() });
+    let placement = Arc::new(Placement::new(worker));
     let mut connection = Box::pin(serve(Arc::clone(&placement)));
     worker.runtime.spawn(async move {
         let poll_connection = |context: &mut Context<'_>| match connection.as_mut().poll(context) {
@@ -96,14 +105,21 @@ pub(super) fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
 }
 
 impl Placement {
-    /// Moves the connection, and each of its later requests, to the runtime for event streams.
+    fn new(worker: &'static Worker) -> Self {
+        let [is_multiplexed, has_stream, is_stream_next] = Default::default();
+        Self { worker, is_multiplexed, has_stream, is_stream_next }
+    }
+
+    /// Moves the connection and its next request to the runtime for event streams. Later requests stay
+    /// with the workers, because only those have a backlog.
     pub fn record_stream(&self) {
         self.has_stream.store(true, Relaxed);
+        self.is_stream_next.store(true, Relaxed);
     }
 
     /// Runs `request` on the connection's worker, or on an idle one if that has a backlog.
     pub fn spawn_request(&self, request: impl Future<Output = ()> + Send + 'static) {
-        if self.has_stream.load(Relaxed) {
+        if self.is_stream_next.swap(false, Relaxed) {
             return drop(get_stream_runtime().spawn(request));
         }
         let has_backlog = |worker: &Worker| worker.backlog.exceeds_time(HANDOVER_QUEUE_TIME);
@@ -121,8 +137,26 @@ impl Worker {
         builder.worker_threads(1).thread_name("connector").enable_all();
         // Results come from other threads, and go before new requests.
         builder.global_queue_interval(1);
-        builder.on_thread_start(move || BACKLOG.set(Some(backlog)));
+        builder.on_thread_start(move || set_backlog(backlog));
         let runtime = builder.build().expect("threads can be created");
         Self { runtime, connection_count: AtomicUsize::new(0), backlog }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_beside_an_event_stream_has_a_backlog() {
+        let placement = Placement::new(&WORKERS[0]);
+        placement.record_stream();
+        for expected in [false, true] {
+            let (sender, has_backlog) = oneshot::channel();
+            placement.spawn_request(async { sender.send(find_backlog().is_some()).unwrap() });
+            assert_eq!(has_backlog.await, Ok(expected));
+        }
     }
 }
