@@ -346,6 +346,14 @@ mod tests {
         }
     }
 
+    /// A long pacs.002 over HTTP/2 thus waits behind all paused sockets for each 4 KiB with TLS.
+    #[test]
+    fn known_issue_a_multiplexed_socket_is_paused_again_after_one_read() {
+        let (backlog, mut pause) = (Backlog::from_overload(0.0), ReadPause::Resumed);
+        let mut context = Context::from_waker(std::task::Waker::noop());
+        assert!(pause.poll_resumption(&mut context, &backlog, true).is_pending());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn another_task_waits_only_for_the_scheduled_requests() {
         let (backlog, started_count) = (Arc::new(Backlog::default()), Arc::new(AtomicU32::new(0)));
