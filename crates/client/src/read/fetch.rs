@@ -137,10 +137,20 @@ impl<'a> Fetch<'a> {
 
     /// Returns the next response that `verify` accepts. After the first, which may be a proof, it
     /// asks enough validators for `target_count` answers in total.
-    pub async fn next_answer<T, F: Future<Output = Result<T, InvalidResponse>>>(
+    pub fn next_answer<T, F: Future<Output = Result<T, InvalidResponse>>>(
         &mut self,
         target_count: usize,
         verify: impl Fn(ServerMessage) -> F,
+    ) -> impl Future<Output = Result<T, ReadError>> {
+        self.fetch_answer_with_verdict(target_count, verify, |_| Verdict::Complete)
+    }
+
+    /// Like [`Self::next_answer`] for an answer that may be partial. `get_verdict` ranks its validator.
+    pub async fn fetch_answer_with_verdict<T, F: Future<Output = Result<T, InvalidResponse>>>(
+        &mut self,
+        target_count: usize,
+        verify: impl Fn(ServerMessage) -> F,
+        get_verdict: impl Fn(&T) -> Verdict,
     ) -> Result<T, ReadError> {
         let (deadline, peers, reader) = (self.deadline, self.peers, self.reader);
         let (is_part, is_page, pinned) = (self.part.is_some(), self.is_page_request(), self.pinned);
@@ -206,7 +216,7 @@ impl<'a> Fetch<'a> {
                 reader.endpoint.record_archive_refusal();
             }
             let result = judge_response(validator, response, &verify).await;
-            let verdict = result.as_ref().map_or_else(|error| error.0, |_| Verdict::Complete);
+            let verdict = result.as_ref().map_or_else(|error| error.0, &get_verdict);
             tracker.record_verdict(verdict);
             let now_us = peers.get_time_us();
             self.hedging.handle_response(now_us, &peers.ranking.lock(), validator, verdict);

@@ -4,14 +4,15 @@
 //! So one request asks about many ids, and another reads the entries of those that have one. A search for an
 //! id among all members uses the same batches.
 
-use std::{collections::HashMap, future::ready, sync::Arc, time::Duration};
+use std::{collections::{HashMap, HashSet}, future::ready, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use pelham_flow::Verdict;
 use pelham_types::{
     AccountId, EntryRange, FaultBounds, Height, Receipt, TransferId, ValidatorIndex,
     client_protocol::{
-        ClientRequest, MAX_PRESENCE_IDS, MAX_PRESENCE_PAIRS, MAX_SELECTED_ENTRIES, ServerMessage,
+        ClientRequest, MAX_PRESENCE_IDS, MAX_PRESENCE_PAIRS, MAX_SELECTED_ENTRIES, MAX_SELECTED_HEIGHTS, ServerMessage,
     },
 };
 use tokio::{
@@ -41,6 +42,8 @@ const MIN_POLL_AGE: Duration = Duration::from_nanos(1);
 type Waiter = oneshot::Sender<Result<Vec<Option<Height>>, ReadError>>;
 /// Receives an entry that a batch has found. Without one, its look-up continues alone.
 type EntryWaiter = oneshot::Sender<CertifiedEntry>;
+/// The key is a debtor and an id.
+type EntryMap = HashMap<(AccountId, TransferId), CertifiedEntry>;
 
 /// The debtors among whose entries a batch searches its ids.
 #[derive(Clone, Copy)]
@@ -217,7 +220,7 @@ impl Reader {
     }
 
     /// Sends each waiter its entry, or drops it. A response may omit entries, and the rest is then read in two
-    /// halves. So a validator that omits all doubles the requests of separate look-ups, and no more.
+    /// halves. So an outage of the archive doubles the requests of separate look-ups, and no more.
     async fn read_entries(&self, mut batch: Vec<(LookupQuery, EntryWaiter)>) {
         if (2..=MAX_SELECTED_ENTRIES).contains(&batch.len()) {
             let _permit = self.lookup_batcher.receipt_permits.acquire().await;
@@ -228,7 +231,9 @@ impl Reader {
             };
             let verify = |response| self.verify_entries(keys.len(), response);
             let request = ClientRequest::EntriesByKey { keys: keys.clone(), min_height };
-            let Ok(entries) = self.start_fetch(request, None).next_answer(1, verify).await else {
+            let mut fetch = self.start_fetch(request, None);
+            let answer = fetch.fetch_answer_with_verdict(1, verify, |x| judge_entries(&keys, x));
+            let Ok(entries) = answer.await else {
                 return;
             };
             let get_key = |query: &LookupQuery| (query.debtor, query.id);
@@ -247,7 +252,7 @@ impl Reader {
         &self,
         max_count: usize,
         response: ServerMessage,
-    ) -> Result<HashMap<(AccountId, TransferId), CertifiedEntry>, InvalidResponse> {
+    ) -> Result<EntryMap, InvalidResponse> {
         let entries = self.verify_selected_entries(max_count, response).await?;
         Ok(entries.into_iter().map(|entry| (entry.get_entry().get_key(), entry)).collect())
     }
@@ -386,6 +391,16 @@ impl Reader {
             lowest_height = lowest_height.min(height);
         }
         Ok(PresenceClaims { claim_count: fetch.answered.len(), present_counts, lowest_height })
+    }
+}
+
+/// Each of `keys` has an entry, so a complete answer has all of them, or some from as many blocks as it may cover.
+fn judge_entries(keys: &[(AccountId, TransferId)], entries: &EntryMap) -> Verdict {
+    let requested = keys.iter().filter_map(|key| entries.get(key));
+    let heights: HashSet<Height> = requested.clone().map(|x| x.get_header().height).collect();
+    match requested.count() == keys.len() || heights.len() == MAX_SELECTED_HEIGHTS {
+        true => Verdict::Complete,
+        false => Verdict::Partial,
     }
 }
 

@@ -1,6 +1,9 @@
 //! Concurrent look-ups of any debtor's ids share their requests, and no validator can alter their results.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
 use pelham_client::{Lookup, ReadOptions};
 use pelham_types::{AccountId, Entry, TransferId, client_protocol::ServerMessage};
@@ -70,5 +73,28 @@ async fn entry_of_a_batch_cannot_be_omitted_altered_or_substituted() {
             _ => {}
         });
         check_lookups(&fixture, &entries[entries.len() - 200..]).await;
+    }
+}
+
+/// A validator that stayed first in the ranking would get a request for at least every fourth entry.
+#[tokio::test]
+async fn validator_that_omits_entries_loses_its_rank() {
+    let (fixture, entries) = start_with_entries().await;
+    let store = fixture.validator.lock().store.clone();
+    let first_entry = store.prove_entries(1, &[0]).unwrap().unwrap();
+    for substitute_count in [0, 1] {
+        let substitutes = vec![first_entry.clone(); substitute_count];
+        let request_count = Arc::new(AtomicUsize::new(0));
+        let counter = Arc::clone(&request_count);
+        fixture.set_mutation(move |message| {
+            if let ServerMessage::EntriesAt(blocks) = message {
+                counter.fetch_add(1, Ordering::Relaxed);
+                blocks.clone_from(&substitutes);
+            }
+        });
+        check_lookups(&fixture, &entries).await;
+        let request_count = request_count.load(Ordering::Relaxed);
+        println!("{request_count} requests");
+        assert!(request_count < entries.len() / 4, "{request_count} for {} entries", entries.len());
     }
 }
