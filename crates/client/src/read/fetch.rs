@@ -54,6 +54,8 @@ pub(super) struct Fetch<'a> {
     pub answered: MemberSet,
     /// Whether the first answer may be a proof, so that only one validator is asked for it.
     may_get_proof: bool,
+    /// Whether the first refusal because of an archive ends the fetch, like a timeout.
+    pub ends_at_archive_refusal: bool,
     /// The explanation for a timeout.
     cause: String,
 }
@@ -117,6 +119,7 @@ impl<'a> Fetch<'a> {
             in_flight: PageSources::default(),
             answered,
             may_get_proof: true,
+            ends_at_archive_refusal: false,
             cause,
         }
     }
@@ -214,6 +217,7 @@ impl<'a> Fetch<'a> {
                 && matches!(response, Ok(ServerMessage::Refused(Refusal::ArchiveUnavailable)))
             {
                 reader.endpoint.record_archive_refusal();
+                is_expired |= self.ends_at_archive_refusal;
             }
             let result = judge_response(validator, response, &verify).await;
             let verdict = result.as_ref().map_or_else(|error| error.0, &get_verdict);

@@ -4,7 +4,12 @@
 //! So one request asks about many ids, and another reads the entries of those that have one. A search for an
 //! id among all members uses the same batches.
 
-use std::{collections::{HashMap, HashSet}, future::ready, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    future::ready,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -12,7 +17,8 @@ use pelham_flow::Verdict;
 use pelham_types::{
     AccountId, EntryRange, FaultBounds, Height, Receipt, TransferId, ValidatorIndex,
     client_protocol::{
-        ClientRequest, MAX_PRESENCE_IDS, MAX_PRESENCE_PAIRS, MAX_SELECTED_ENTRIES, MAX_SELECTED_HEIGHTS, ServerMessage,
+        ClientRequest, MAX_PRESENCE_IDS, MAX_PRESENCE_PAIRS, MAX_SELECTED_ENTRIES,
+        MAX_SELECTED_HEIGHTS, ServerMessage,
     },
 };
 use tokio::{
@@ -32,6 +38,9 @@ const MAX_DIRECT_LOOKUPS: usize = 32;
 /// The most concurrent requests for the entries that batches have found. It is below the reads that a gateway
 /// takes from one member.
 const MAX_RECEIPT_LOOKUPS: usize = 64;
+/// The most concurrent look-ups that retry after a refusal because of an archive. In an outage they last until their
+/// timeouts, so they have their own limit, and delay no look-up of a recent entry.
+const MAX_ARCHIVE_RETRIES: usize = 32;
 
 /// The validators whose claims of an absence count were the current ones at most this long ago.
 const MAX_COMMITTEE_AGE: Duration = Duration::from_secs(10);
@@ -60,6 +69,7 @@ pub(super) struct LookupBatcher {
     entry_queue: Mutex<Vec<(LookupQuery, EntryWaiter)>>,
     direct_permits: Semaphore,
     receipt_permits: Semaphore,
+    archive_retry_permits: Semaphore,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +77,13 @@ struct LookupQuery {
     debtor: AccountId,
     id: TransferId,
     min_height: Height,
+    ends_at_archive_refusal: bool,
+}
+
+impl LookupQuery {
+    fn new(debtor: AccountId, id: TransferId, min_height: Height) -> Self {
+        Self { debtor, id, min_height, ends_at_archive_refusal: false }
+    }
 }
 
 struct PresenceClaims {
@@ -78,13 +95,14 @@ struct PresenceClaims {
 
 impl Default for LookupBatcher {
     fn default() -> Self {
-        let [direct_permits, receipt_permits] =
-            [MAX_DIRECT_LOOKUPS, MAX_RECEIPT_LOOKUPS].map(Semaphore::new);
+        let [direct_permits, receipt_permits, archive_retry_permits] =
+            [MAX_DIRECT_LOOKUPS, MAX_RECEIPT_LOOKUPS, MAX_ARCHIVE_RETRIES].map(Semaphore::new);
         Self {
             queues: Default::default(),
             entry_queue: Mutex::default(),
             direct_permits,
             receipt_permits,
+            archive_retry_permits,
         }
     }
 }
@@ -96,7 +114,7 @@ impl Reader {
         id: TransferId,
         options: ReadOptions,
     ) -> Result<Lookup, ReadError> {
-        let query = LookupQuery { debtor, id, min_height: self.get_min_height(options) };
+        let query = LookupQuery::new(debtor, id, self.get_min_height(options));
         let Some(validator) = options.validator else { return self.confirm_lookup(query).await };
         let height =
             match self.run_lookup(query, Some(validator), ClaimRule::from_one_claim()).await? {
@@ -132,7 +150,7 @@ impl Reader {
     /// Returns the first proved entry, or the lowest height of `claim_count` claims of an absence.
     async fn run_lookup(
         &self,
-        LookupQuery { debtor, id, min_height }: LookupQuery,
+        LookupQuery { debtor, id, min_height, ends_at_archive_refusal }: LookupQuery,
         validator: Option<ValidatorIndex>,
         ClaimRule { count: claim_count, added, .. }: ClaimRule,
     ) -> Result<Lookup, ReadError> {
@@ -158,6 +176,7 @@ impl Reader {
         let request = ClientRequest::Lookup { debtor, id, min_height };
         let (mut fetch, mut lowest_height) =
             (self.start_fetch_with_added(request, validator, &added), Height::MAX);
+        fetch.ends_at_archive_refusal = ends_at_archive_refusal;
         for _ in 0..claim_count {
             match fetch.next_answer(claim_count, verify).await? {
                 Lookup::Absent { height } => lowest_height = lowest_height.min(height),
@@ -178,7 +197,7 @@ impl Reader {
         let lookup = async {
             let batcher = &self.lookup_batcher;
             let min_height = self.get_min_height(ReadOptions { min_height, validator: None });
-            let query = LookupQuery { debtor, id, min_height };
+            let query = LookupQuery::new(debtor, id, min_height);
             if let Ok(_permit) = batcher.direct_permits.try_acquire() {
                 // Only the member's own ids are mostly absent.
                 if debtor != self.endpoint.member {
@@ -196,7 +215,13 @@ impl Reader {
             if let Ok(entry) = self.queue_entry_read(query).await {
                 return Ok(Lookup::Found(entry));
             }
-            let _permit = batcher.receipt_permits.acquire().await;
+            let permit = batcher.receipt_permits.acquire().await;
+            let first_attempt = LookupQuery { ends_at_archive_refusal: true, ..query };
+            if let Ok(lookup) = Box::pin(self.confirm_lookup(first_attempt)).await {
+                return Ok(lookup);
+            }
+            drop(permit);
+            let _permit = batcher.archive_retry_permits.acquire().await;
             Box::pin(self.confirm_lookup(query)).await
         };
         let cause = "too few validators answered, or too many look-ups are pending";
@@ -283,7 +308,7 @@ impl Reader {
         min_height: Height,
     ) -> Result<Vec<Option<Height>>, ReadError> {
         let deadline = self.get_deadline() + COLLECTION_TIME * 2;
-        let query = LookupQuery { debtor: self.endpoint.member, id, min_height };
+        let query = LookupQuery::new(self.endpoint.member, id, min_height);
         let result = timeout_at(deadline, self.wait_for_batch(scope, query)).await;
         result.map_err(|_| self.build_timeout_error("too few validators answered"))?
     }

@@ -1,15 +1,22 @@
 //! Concurrent look-ups of any debtor's ids share their requests, and no validator can alter their results.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
-use pelham_client::{Lookup, ReadOptions};
-use pelham_types::{AccountId, Entry, TransferId, client_protocol::ServerMessage};
-use tokio::task::JoinSet;
+use parking_lot::Mutex;
+use pelham_client::{ClientOptions, Lookup, ReadOptions};
+use pelham_types::{
+    AccountId, Entry, TransferId,
+    client_protocol::{Refusal, ServerMessage},
+};
+use tokio::{task::JoinSet, time::timeout};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, TIMEOUT, wait_until};
 
 /// More than one response covers.
 const BLOCK_COUNT: u64 = 20;
@@ -97,4 +104,42 @@ async fn validator_that_omits_entries_loses_its_rank() {
         println!("{request_count} requests");
         assert!(request_count < entries.len() / 4, "{request_count} for {} entries", entries.len());
     }
+}
+
+#[tokio::test]
+async fn lookups_in_an_archive_outage_delay_none_of_a_recent_entry() {
+    /// The direct look-ups and the receipt look-ups of one client.
+    const MAX_CONCURRENT_LOOKUPS: usize = 32 + 64;
+    let (fixture, entries) = start_with_entries().await;
+    let refused_keys = Arc::new(Mutex::new(HashSet::new()));
+    let recorded_keys = Arc::clone(&refused_keys);
+    *fixture.mutates_all.lock() = true;
+    fixture.set_mutation(move |message| match message {
+        ServerMessage::Lookup { receipt: Some(receipt), .. }
+            if receipt.proof.header.height < BLOCK_COUNT =>
+        {
+            recorded_keys.lock().insert(receipt.entry.get_key());
+            *message = ServerMessage::Refused(Refusal::ArchiveUnavailable);
+        }
+        ServerMessage::EntriesAt(blocks) if blocks[0].proof.header.height < BLOCK_COUNT => {
+            blocks.clear()
+        }
+        _ => {}
+    });
+    let options = ClientOptions { read_timeout: 10 * TIMEOUT, ..ClientOptions::default() };
+    let client = fixture.create_client_with(AccountId(0), options);
+    let start_lookup = |entry: &Entry| {
+        let (client, (debtor, id)) = (client.clone(), entry.get_key());
+        async move { client.lookup_transfer(debtor, id, ReadOptions::default()).await }
+    };
+    let archived_lookups = JoinSet::from_iter(entries[..150].iter().map(start_lookup));
+    wait_until(|| refused_keys.lock().len() >= MAX_CONCURRENT_LOOKUPS).await;
+
+    let recent_entry = entries.last().unwrap();
+    let lookup = timeout(TIMEOUT, start_lookup(recent_entry)).await.expect("the look-up waits");
+    assert!(matches!(lookup, Ok(Lookup::Found(entry)) if entry.get_entry() == recent_entry));
+
+    fixture.set_mutation(|_| {});
+    let lookups = archived_lookups.join_all().await;
+    assert!(lookups.iter().all(|lookup| matches!(lookup, Ok(Lookup::Found(_)))));
 }

@@ -50,6 +50,8 @@ pub struct Fixture {
     pub sends_whole_blocks: Mutex<bool>,
     /// Whether the mutation applies to new connections of every validator but [`HONEST_VALIDATOR`].
     pub mutates_majority: Mutex<bool>,
+    /// Whether it applies to member 0's new connections to every validator. The gateway serves them as member 1's.
+    pub mutates_all: Mutex<bool>,
 }
 
 #[derive(Default)]
@@ -136,6 +138,7 @@ impl Fixture {
             holder_sync,
             sends_whole_blocks: Mutex::default(),
             mutates_majority: Mutex::default(),
+            mutates_all: Mutex::default(),
             mutation: Mutex::new(Box::new(|_| {})),
         });
         for (index, listener) in (0..).zip(listeners) {
@@ -251,6 +254,9 @@ impl Fixture {
                         fixture.holder_sync.serve_connection(ValidatorIndex(0), connection).await;
                     }
                     _ if is_peer => {}
+                    _ if member == ValidatorIndex(0) && *fixture.mutates_all.lock() => {
+                        fixture.relay_with_mutation(AccountId(1), connection).await
+                    }
                     _ if is_mutated => {
                         fixture
                             .relay_with_mutation(
