@@ -113,7 +113,17 @@ pub async fn set_control_with_id(
     expires_at_ms: u64,
 ) -> OperationResult {
     let result = follow_sequence(ledger, instruction, arrival_interval, Some(expires_at_ms)).await;
-    result.unwrap_or_else(OperationResult::from)
+    let Ok(refusal @ OperationResult::Refusal(_)) = result else {
+        return result.unwrap_or_else(OperationResult::from);
+    };
+    // Another copy of the request may have used the id. A submission then only returns that entry.
+    match ledger.find_entry(ledger.get_member(), instruction.id, 0).await {
+        Ok(Some(_)) => OperationResult::Outcome(
+            ledger.submit_transfer(Transfer::from_instruction(instruction)).await,
+        ),
+        Ok(None) => refusal,
+        Err(error) => error.into(),
+    }
 }
 
 /// Reads the control's changes since the arrival, and appends `instruction` unless one supersedes it.

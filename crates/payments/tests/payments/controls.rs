@@ -159,3 +159,24 @@ fn the_retry_of_an_interrupted_control_with_an_id_applies() {
         assert!(is_signed_off(&fixture), "seed {seed}");
     }
 }
+
+#[test]
+fn a_delayed_copy_of_a_control_with_an_id_gets_that_ids_outcome() {
+    let fixture = Fixture::with_options(Options::default());
+    let instruction = build_sign_off(false);
+    let send_copy = |delay| {
+        fixture.run_session(DEBTOR, async |session| {
+            let arrived_at = Instant::now() - delay;
+            set_control_with_id(session, instruction, arrived_at..=arrived_at, u64::MAX).await
+        })
+    };
+    advance_time(&fixture, Duration::from_secs(10));
+    send_copy(Duration::ZERO);
+    advance_time(&fixture, Duration::from_secs(2));
+    set_sign_off(&fixture, true, Duration::ZERO);
+    let result = send_copy(Duration::from_secs(8));
+    let OperationResult::Outcome(result) = result else { panic!("{result:?}") };
+    let entry = result.get_entry().unwrap().get_entry();
+    assert_eq!((entry.instruction.id, entry.outcome), (instruction.id, Outcome::Recorded));
+    assert!(is_signed_off(&fixture));
+}
