@@ -1,6 +1,7 @@
 //! The keys that stop a credit transfer's copy of the other message type, and no payment of its own type.
 //!
-//! Equal payments of one type take successive keys until one of them has settled. A copy is stopped by the first key,
+//! Equal payments of one type take successive keys until one of them has settled, or until all are used if their `TxId`
+//! is reusable. A copy is stopped by the first key,
 //! and [`follow_links`](crate::links::follow_links) then passes the payments that have failed.
 
 use pelham_client::{Transfer, TransferResult};
@@ -112,9 +113,21 @@ impl PreparedTransaction {
         id: TransferId,
         first_key: TransferId,
     ) -> Result<KeySelection, Unavailable> {
-        if let Some(key) = self.find_key_of_other_setting(ledger, id).await? {
-            return Ok(KeySelection::Duplicate(key));
-        }
+        let selection = self.inspect_successive_keys(ledger, id, first_key).await?;
+        // This read is the last one, because a holder that has been passed may be the original.
+        let other_key = self.find_key_of_other_setting(ledger, id).await?;
+        Ok(other_key.map_or(selection, KeySelection::Duplicate))
+    }
+
+    async fn inspect_successive_keys(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+        first_key: TransferId,
+    ) -> Result<KeySelection, Unavailable> {
+        // A copy under the other setting may be in flight with the next key, and has no other key in common.
+        let needs_next_key =
+            !ledger.has_unique_transaction_id() && self.derive_regeneration_key(ledger).is_some();
         for key in iter_successive_keys(first_key) {
             let holder = find_keyed_entry(ledger, ledger.get_member(), key).await?;
             let Some(holder) = holder.filter(|holder| holder.get_entry().instruction.id != id)
@@ -126,7 +139,9 @@ impl PreparedTransaction {
             {
                 return Ok(KeySelection::Duplicate(key));
             }
-            if find_latest_entry(ledger, holder).await?.get_outcome() == Outcome::Settled {
+            if !needs_next_key
+                && find_latest_entry(ledger, holder).await?.get_outcome() == Outcome::Settled
+            {
                 break;
             }
         }

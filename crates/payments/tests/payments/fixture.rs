@@ -87,7 +87,7 @@ impl Fixture {
         access(&mut self.network.lock_chain())
     }
 
-    fn start_session(&self, member: AccountId) -> Session {
+    pub fn start_session(&self, member: AccountId) -> Session {
         Session::new(&self.network, member, 0)
     }
 

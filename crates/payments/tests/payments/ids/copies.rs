@@ -1,7 +1,8 @@
 //! No setting, lost key or earlier release lets a copy pay again, or gives it another payment's answer.
 
-use std::{future::poll_fn, pin::pin, sync::atomic::Ordering, task::Poll};
+use std::{future::poll_fn, pin::pin, sync::atomic::Ordering, task::Poll, time::Duration};
 
+use futures_util::future::{join, join3};
 use pelham_client::Transfer;
 use pelham_iso20022::{Funding, Routing, derive_custom_id};
 use pelham_payments::{
@@ -12,8 +13,9 @@ use pelham_payments::{
 use pelham_types::{
     AccountId, DirectoryEntry,
     IdElement::{self, TransactionId, Uetr},
-    Instruction, OPERATOR, Operation, ReasonCode, TransferId,
+    Instruction, OPERATOR, Operation, Outcome, ReasonCode, TransferId,
 };
+use tokio::time::sleep;
 
 use crate::{
     examples::{
@@ -22,6 +24,7 @@ use crate::{
     fixture::{CREDITOR, DEBTOR, Fixture, OPENING_BALANCE, build_submission, summarize_report},
     links::submit_linked,
     memory::{Options, START_TIME_MS},
+    moved_creditors::move_bank,
     open_payments::submit_transfer,
     requests::{
         Credit, CreditType, EUR, Original, Query,
@@ -466,6 +469,17 @@ fn a_regenerated_uetr_is_a_duplicate_although_the_connectors_disagree_on_the_set
     }
 }
 
+/// Submits `Credit::new(1)` with the `UETR` `number`, under the setting `is_unique`.
+async fn submit_copy(fixture: &Fixture, session: &impl Ledger, number: u32, is_unique: bool) {
+    let request = build_submission(Credit { uetr: Some(Uuid(number)), ..Credit::new(1) });
+    let mut pending = pin!(request.execute_request(session));
+    poll_fn(|context| {
+        fixture.access_chain(|x| x.options.has_unique_transaction_id = is_unique);
+        pending.as_mut().poll(context)
+    })
+    .await;
+}
+
 /// The copy and its original start at once. `has_equal_payment` is whether an earlier payment has their type key.
 #[test]
 fn concurrent_copies_under_different_settings_pay_once() {
@@ -477,20 +491,56 @@ fn concurrent_copies_under_different_settings_pay_once() {
                 fixture.settle_transaction(DEBTOR, build_attempt(9));
             }
             fixture.run_session(DEBTOR, async |session| {
-                let submit_copy = async |number, is_unique| {
-                    let request =
-                        build_submission(Credit { uetr: Some(Uuid(number)), ..Credit::new(1) });
-                    let mut pending = pin!(request.execute_request(session));
-                    poll_fn(|context| {
-                        fixture.access_chain(|x| x.options.has_unique_transaction_id = is_unique);
-                        pending.as_mut().poll(context)
-                    })
-                    .await
-                };
-                futures_util::future::join(submit_copy(1, true), submit_copy(2, false)).await
+                let first = submit_copy(&fixture, session, 1, true);
+                join(first, submit_copy(&fixture, session, 2, false)).await
             });
             let expected = if has_equal_payment { 200 } else { 100 };
             assert_eq!(fixture.get_net_paid_amount(), expected, "seed {seed}, {other_element:?}");
         }
     }
+}
+
+/// An equal payment has the first type key. It is reserved, and may be accepted while the copies are in flight.
+#[test]
+fn concurrent_copies_beside_an_open_payment_pay_once() {
+    for (seed, is_accepted) in (0..300).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let fixture = Fixture::with_options(Options { seed, ..Options::default() });
+        fixture.register_members([Uetr, IdElement::EndToEndId]);
+        let instrument = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt";
+        let message = format_message(DEBTOR, &[build_attempt(9).into()]);
+        fixture.submit_message(DEBTOR, &message.replace("<IntrBkSttlmAmt", instrument));
+        let id = Uuid(9).derive_id();
+        let first = fixture.access_chain(|x| x.find_entry(DEBTOR, id).unwrap().certified.clone());
+        let creditor = fixture.start_session(CREDITOR);
+        let accept_payment = async {
+            if is_accepted {
+                sleep(Duration::from_millis(seed % 30)).await;
+                creditor.submit_transfer(Transfer::new_answer(&first, None)).await;
+            }
+        };
+        fixture.run_session(DEBTOR, async |session| {
+            let original = submit_copy(&fixture, session, 1, true);
+            join3(original, submit_copy(&fixture, session, 2, false), accept_payment).await
+        });
+        let is_settled = |id| {
+            fixture.access_chain(|x| x.find_entry(DEBTOR, id).unwrap().get_entry().outcome)
+                == Outcome::Settled
+        };
+        let settled_flags = [1, 2].map(|number| is_settled(Uuid(number).derive_id()));
+        assert_ne!(settled_flags[0], settled_flags[1], "seed {seed}, is_accepted {is_accepted}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the copy has paid")]
+fn known_issue_a_regenerated_uetr_pays_again_after_its_creditor_bank_has_moved() {
+    let fixture = Fixture::new(Uetr);
+    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = false);
+    for (number, member) in [(1, CREDITOR), (2, AccountId(2))] {
+        move_bank(&fixture, Some(member));
+        let copy = Credit { uetr: Some(Uuid(number)), ..Credit::new(1) };
+        let message = format_message(DEBTOR, &[copy.into()]).replace("BKABZZ00", "CREDZZ00");
+        fixture.submit_message(DEBTOR, &message);
+    }
+    assert!(fixture.get_net_paid_amount() <= 100, "the copy has paid");
 }
