@@ -202,7 +202,7 @@ impl PayloadContext<'_> {
 pub struct StatedOrigin {
     /// Each member that a sender or the debtor's bank may stand for.
     pub members: BTreeSet<AccountId>,
-    /// The debtor's own `PmtId/ClrSysRef`, if it has the form of a location.
+    /// The debtor's own `ClrSysRef`, if it has the form of a location.
     pub location: Option<Cursor>,
 }
 
@@ -214,9 +214,13 @@ impl StatedOrigin {
         let document = Document::parse(&text).ok()?;
         let envelope = Envelope::locate_parts(&document).ok()?;
         let element = *envelope.list_transactions().first()?;
+        let location_path = match envelope.message_type {
+            MessageType::Return => "ClrSysRef",
+            _ => "PmtId/ClrSysRef",
+        };
         Some(Self {
             members: parse_agents(&envelope, element)?.list_debtor_members(configuration),
-            location: find_text(element, "PmtId/ClrSysRef").and_then(|x| parse_location(&x)),
+            location: find_text(element, location_path).and_then(|x| parse_location(&x)),
         })
     }
 }

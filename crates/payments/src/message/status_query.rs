@@ -20,7 +20,7 @@ use crate::{
     booking::{build_booking, extract_references},
     legacy,
     links::follow_links,
-    open_payments::find_latest_entry,
+    open_payments::{awaits_answer_of, find_latest_entry},
     settlement::build_status,
 };
 
@@ -275,7 +275,19 @@ impl PreparedQuery {
             (None, Some((sender, id))) => ledger.find_entry(sender, id, 0).await?,
             (None, None) => None,
         };
-        Ok(entry.ok_or_else(reject_unknown_return))
+        let Some(entry) = entry else { return Ok(Err(reject_unknown_return())) };
+        // The location may be a `ClrSysRef` that the sender wrote into a later return, whose `RtrId` is a reference
+        // of the payment.
+        let (sender, id) = entry.get_payment_key();
+        if let Some(stated) = self.query.derive_return_id().filter(|x| sender != member && *x != id)
+            && (ledger.find_entry(sender, stated, 0).await?)
+                .is_some_and(|first| awaits_answer_of(&first, member))
+        {
+            let detail = "the stated RtrId is that of another return than the one at ClrSysRef; state no \
+                          ClrSysRef of the sender's own";
+            return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
+        }
+        Ok(Ok(entry))
     }
 
     /// Checks that `certified` returns a payment of the debtor, and that both have every stated value.

@@ -3,14 +3,17 @@
 use std::{num::NonZeroU32, sync::atomic::Ordering};
 
 use pelham_client::{CertifiedEntry, Mode, Transfer};
-use pelham_iso20022::format_ledger_reference;
+use pelham_iso20022::{derive_return_id, format_ledger_reference};
 use pelham_types::{
-    AccountId, DirectoryEntry, IdElement, OPERATOR, Operation, Outcome, TransferId,
-    derive_transfer_id,
+    AccountId, Control, DirectoryEntry, IdElement, Instruction, Kind, OPERATOR, Operation, Outcome,
+    TransferId, derive_transfer_id,
 };
 
 use crate::{
-    examples::{PACS008, PACS028, UETR, add_element, format_agent, name_original, replace_element},
+    examples::{
+        PACS004, PACS008, PACS028, UETR, add_element, build_return, format_agent, name_original,
+        replace_element,
+    },
     fixture::{CREDITOR, DEBTOR, Fixture, summarize_report},
     memory::Options,
     open_payments::submit_transfer,
@@ -354,4 +357,60 @@ fn a_status_request_about_a_reservation_selects_no_immediate_payment_of_its_debt
     let payload = PACS008.replace("</PmtId>", &format!("{location}</PmtId>"));
     reserve_payment(&fixture, DEBTOR, UETR.parse().unwrap(), payload);
     fixture.assert_statuses(CREDITOR, [(request, "PDNG")]);
+}
+
+/// Lets `member` return 50.00 for the bank SAVEZZ00 to `DEBTOR`, which requires acceptance.
+fn reserve_return(
+    fixture: &Fixture,
+    member: AccountId,
+    id: &str,
+    location: &str,
+) -> CertifiedEntry {
+    let payload = (build_return(id, "50.00").replace("BKABZZ00", "SAVEZZ00"))
+        .replace("<InstgAgt>", &format!("{location}<InstgAgt>"));
+    let transfer = (Transfer::new(DEBTOR, EUR, 5000).with_id(derive_return_id(id)))
+        .with_kind(Kind::Return { original_id: UETR.parse().unwrap() })
+        .with_payload(payload);
+    let first = submit_transfer(fixture, member, transfer);
+    assert_eq!(first.get_outcome(), Outcome::Reserved);
+    first
+}
+
+/// The second return has the payment's `TxId` as its `RtrId`. Its sender is the same member, or a former one of the bank.
+#[test]
+fn an_answer_to_a_reserved_return_selects_no_earlier_return() {
+    for member in [CREDITOR, OTHER_DEBTOR] {
+        let fixture = Fixture::new(IdElement::Uetr);
+        move_participant(&fixture, OTHER_DEBTOR);
+        move_participant(&fixture, CREDITOR);
+        fixture.settle_message(DEBTOR, &PACS008.replace("<UETR>", "<TxId>TX-1</TxId><UETR>"));
+        let control = Control::Acceptance { timeout_ms: Some(60_000) };
+        let instruction = Instruction::new_control(derive_transfer_id("CONTROL-1"), control);
+        submit_transfer(&fixture, DEBTOR, Transfer::from_instruction(instruction));
+        let location = format_location(&reserve_return(&fixture, CREDITOR, "RETURN-1", ""));
+
+        let elements = format!("{location}{}", format_agent("InstdAgt", "SAVEZZ00"));
+        let original = format!("<OrgnlTxRef>{}</OrgnlTxRef>", format_agent("DbtrAgt", "BKAAZZ00"));
+        let request = PACS028.replace("</TxInf>", &format!("{elements}{original}</TxInf>"));
+        let items = format!("pacs.004=NOTPROVIDED TxId=TX-1 UETR={UETR}");
+        let messages = [build_acceptance(&elements), request].map(|x| name_original(&x, &items));
+        fixture.assert_statuses(DEBTOR, messages.clone().map(|message| (message, "ACSC")));
+        reserve_return(&fixture, member, "TX-1", &location);
+        fixture.assert_statuses(DEBTOR, messages.map(|message| (message, "PDNG")));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the earlier transfer is returned")]
+fn known_issue_a_return_that_repeats_a_reservations_own_clearing_reference_selects_an_earlier_transfer()
+ {
+    let fixture = Fixture::new(IdElement::Uetr);
+    let earlier = Transfer::new(CREDITOR, EUR, 12_550).with_payload(PACS008);
+    let location = format_location(&submit_transfer(&fixture, DEBTOR, earlier));
+    let payload = PACS008.replace("</PmtId>", &format!("{location}</PmtId>"));
+    reserve_payment(&fixture, DEBTOR, UETR.parse().unwrap(), payload);
+    let location = location.replace("ClrSysRef", "OrgnlClrSysRef");
+    let message = PACS004.replace("</OrgnlUETR>", &format!("</OrgnlUETR>{location}"));
+    let summary = summarize_report(&fixture.submit_message(CREDITOR, &message));
+    assert_ne!(summary, "ACSC", "the earlier transfer is returned");
 }
