@@ -240,7 +240,12 @@ impl Transaction {
 
     /// Returns one payment for each member that a return's agents have named up to the date of `routing`.
     pub fn list_former_payments(&self, routing: Routing, signer: AccountId) -> Vec<Payment> {
-        let (true, Ok(agents)) = (self.is_return(), &self.agents) else { return Vec::new() };
+        if self.is_return() { self.list_routed_payments(routing, signer) } else { Vec::new() }
+    }
+
+    /// Like [`Self::list_former_payments`], for any transaction.
+    pub fn list_routed_payments(&self, routing: Routing, signer: AccountId) -> Vec<Payment> {
+        let Ok(agents) = &self.agents else { return Vec::new() };
         let routings = routing.list_former_routings(agents.iter_periods(routing.configuration));
         let mut payments = Vec::from_iter(
             routings.into_iter().filter_map(|x| self.resolve_payment(x, signer).ok()),

@@ -120,9 +120,9 @@ impl PreparedTransaction {
             }
             self.wait_for_start(ledger).await?;
         }
-        let holder = match ledger.has_unique_transaction_id() {
-            true => TransactionIdHolder::Unrelated,
-            false => Box::pin(self.inspect_transaction_id(ledger, id)).await?,
+        let holder = match self.depends_on_copy_key(ledger) {
+            true => Box::pin(self.search_original(ledger, id)).await?,
+            false => TransactionIdHolder::Unrelated,
         };
         if let TransactionIdHolder::Unverified(entry) = holder {
             let result = TransferResult::Unverified(*entry);

@@ -76,7 +76,7 @@ impl PreparedTransaction {
             transfer.keys.pop();
             transfer = self.add_type_key(ledger, transfer, key);
         }
-        match self.inspect_transaction_id(ledger, id).await? {
+        match self.search_original(ledger, id).await? {
             TransactionIdHolder::Unverified(_) => Err(Unavailable),
             holder => Ok(holder.apply_to(transfer)),
         }

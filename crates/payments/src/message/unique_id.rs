@@ -1,10 +1,10 @@
-//! Stops a copy of a payment that was made while its member's `TxId`s counted as unique.
+//! Stops a copy of a payment that was made while its member's `TxId`s counted as unique, or before its creditor bank moved.
 //!
-//! Such a payment has its `TxId` as a key. It has no copy key if release 0.7.0 made it, or beside a type key. The member may have
+//! The former has its `TxId` as a key. It has no copy key if release 0.7.0 made it, or beside a type key. The member may have
 //! changed `unique_transaction_id` since, or its connectors may disagree on it.
 
 use pelham_client::{CertifiedEntry, Transfer};
-use pelham_iso20022::IdElement;
+use pelham_iso20022::{IdElement, Payment, Routing};
 use pelham_types::{Role, TransferId};
 
 use super::transaction::PreparedTransaction;
@@ -14,7 +14,7 @@ use crate::{
     links::{find_keyed_entry, follow_links},
 };
 
-/// What the holder of a transaction's reusable `TxId` is to that transaction.
+/// What the holder of a transaction's reusable `TxId`, or of its key under another creditor, is to that transaction.
 pub(super) enum TransactionIdHolder {
     /// There is none, or it is another payment.
     Unrelated,
@@ -60,8 +60,62 @@ impl PreparedTransaction {
         Ok(holder.is_some_and(|x| x.get_entry().instruction.id != id).then_some(key))
     }
 
+    /// Returns whether the member's settings let a copy of the transaction share only a copy key with its original.
+    pub fn depends_on_copy_key(&self, ledger: &impl Ledger) -> bool {
+        !ledger.has_unique_transaction_id() || self.derive_type_key(ledger).is_some()
+    }
+
+    /// Searches for an original of the transaction `id` that has none of its keys.
+    pub async fn search_original(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+    ) -> Result<TransactionIdHolder, Unavailable> {
+        match self.find_key_of_former_creditor(ledger, id).await? {
+            Some(key) => Ok(TransactionIdHolder::Original(key)),
+            None => self.inspect_transaction_id(ledger, id).await,
+        }
+    }
+
+    /// Returns the key of the payment of which the transaction `id` is a copy, if that has paid an earlier member of the
+    /// creditor bank. A copy key covers the member.
+    async fn find_key_of_former_creditor(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+    ) -> Result<Option<TransferId>, Unavailable> {
+        let Some(payment) = self.payment.filter(|_| self.depends_on_copy_key(ledger)) else {
+            return Ok(None);
+        };
+        let (configuration, member) = (ledger.get_configuration(), ledger.get_member());
+        let (transaction, routing) =
+            (&self.transaction, Routing::new(&configuration, self.checked_at_ms));
+        let mut creditors = transaction.list_creditors_by_removed_entries(routing, member);
+        creditors
+            .extend(transaction.list_routed_payments(routing, member).iter().map(|x| x.creditor));
+        creditors.remove(&payment.creditor);
+        let (elements, is_unique) =
+            (ledger.get_known_elements(), ledger.has_unique_transaction_id());
+        for creditor in creditors {
+            let former = Payment { creditor, ..payment };
+            let type_key = transaction.derive_type_key(&former, elements, is_unique);
+            for key in
+                transaction.derive_regeneration_key(&former, elements).into_iter().chain(type_key)
+            {
+                if let Some(holder) = find_keyed_entry(ledger, member, key).await?
+                    && holder.get_entry().instruction.id != id
+                    && (Some(key) != type_key
+                        || !transaction.shares_element(holder.get_entry(), elements))
+                {
+                    return Ok(Some(key));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Compares the transaction `id` with the payment that has its `TxId`, if the member may reuse that.
-    pub async fn inspect_transaction_id(
+    async fn inspect_transaction_id(
         &self,
         ledger: &impl Ledger,
         id: TransferId,

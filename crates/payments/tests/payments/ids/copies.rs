@@ -531,16 +531,39 @@ fn concurrent_copies_beside_an_open_payment_pay_once() {
     }
 }
 
+fn format_indirect_credit(credit: Credit) -> String {
+    format_message(DEBTOR, &[credit.into()]).replace("BKABZZ00", "CREDZZ00")
+}
+
+#[test]
+fn a_copy_is_a_duplicate_after_its_creditor_bank_has_moved() {
+    let build_copy = |number| Credit { uetr: Some(Uuid(number)), ..Credit::new(1) };
+    let other_type = build_minimal_credit(CreditType::Pacs009, IdElement::EndToEndId);
+    let other_payment = Credit { transaction_id: Some(Tx(3)), ..build_copy(3) };
+    for (other_element, is_unique, copy) in
+        [(Uetr, false, build_copy(2)), (IdElement::EndToEndId, true, other_type)]
+    {
+        let fixture = Fixture::with_elements([Uetr, other_element]);
+        fixture.access_chain(|chain| chain.options.has_unique_transaction_id = is_unique);
+        move_bank(&fixture, Some(CREDITOR));
+        fixture.settle_message(DEBTOR, &format_indirect_credit(build_copy(1)));
+        move_bank(&fixture, Some(AccountId(2)));
+        let cases = [(copy, CONFLICT), (build_copy(1), "ACSC"), (other_payment, "ACSC")];
+        fixture.assert_statuses(DEBTOR, cases.map(|(x, code)| (format_indirect_credit(x), code)));
+        assert_eq!(fixture.get_net_paid_amount(), 200);
+    }
+}
+
+/// Under the default settings, a payment has no look-up before its submission.
 #[test]
 #[should_panic(expected = "the copy has paid")]
-fn known_issue_a_regenerated_uetr_pays_again_after_its_creditor_bank_has_moved() {
+fn known_issue_a_copy_under_another_setting_pays_again_after_its_creditor_bank_has_moved() {
     let fixture = Fixture::new(Uetr);
-    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = false);
-    for (number, member) in [(1, CREDITOR), (2, AccountId(2))] {
+    for (number, member, is_unique) in [(1, CREDITOR, false), (2, AccountId(2), true)] {
+        fixture.access_chain(|chain| chain.options.has_unique_transaction_id = is_unique);
         move_bank(&fixture, Some(member));
         let copy = Credit { uetr: Some(Uuid(number)), ..Credit::new(1) };
-        let message = format_message(DEBTOR, &[copy.into()]).replace("BKABZZ00", "CREDZZ00");
-        fixture.submit_message(DEBTOR, &message);
+        fixture.submit_message(DEBTOR, &format_indirect_credit(copy));
     }
     assert!(fixture.get_net_paid_amount() <= 100, "the copy has paid");
 }
