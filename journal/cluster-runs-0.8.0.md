@@ -104,3 +104,7 @@ At 0f8cd115, which has that later change, the model check and 12,000 fresh simul
 ## Fifth cluster
 
 **Question.** Do memory and latency stay flat for a whole hour at 30,000/s with kills, lost disks and an archive outage, and what is the memory that a validator keeps after a lost disk? One machine lacks the room for the hour's four archives. Four machines of 8 cores run one validator each.
+
+## Sixth cluster
+
+**Question.** What do the later fixes cost or gain under attack on 120 machines? They change the mesh's repeats, the handling of READYs, the connector's queue and the entries of a pacs.008, and one machine saturates before any of that shows.
