@@ -108,3 +108,7 @@ At 0f8cd115, which has that later change, the model check and 12,000 fresh simul
 ## Sixth cluster
 
 **Question.** What do the later fixes cost or gain under attack on 120 machines? They change the mesh's repeats, the handling of READYs, the connector's queue and the entries of a pacs.008, and one machine saturates before any of that shows.
+
+## Seventh cluster
+
+**Question.** Did the connector's queue or the third entry slow pacs.008 down? And are rotating pauses really slower? 5ddeba47 has the queue, and not the entry.
