@@ -747,6 +747,7 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key runs**
 
+- [What an overload does, by its bottleneck](overload-by-bottleneck.md)
 - [The largest states and messages, with a kill, a wipe and a backlog](largest-states-and-messages.md)
 - [Why the main job misses its promises on one machine](main-job-limits.md)
 - [Runs on 120 machines during the work on 0.8.0](cluster-runs-0.8.0.md)
@@ -786,10 +787,12 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A killed observer refuses account reads until it reaches a validator](bug-account-read-after-an-observer-crash.md)
 - [A repeat's added `TxId` stayed unused](bug-added-reference-unused.md)
 - [An answer by `DbtrAgt` made a look-up for each member](bug-answer-searches-each-member.md)
+- [An answer to a reserved return got an earlier return's ACSC](bug-answer-selects-an-earlier-return.md)
 - [An answer got the status of another payment](bug-answer-selects-another-payment.md)
 - [An answer through a second connector did not find its payment](bug-answer-through-another-connector.md)
 - [An approval outlived a time reset](bug-approval-outlives-time-reset.md)
 - [An open payment needed its archived first entry](bug-archived-first-entry.md)
+- [In an archive's outage, look-ups of old payments delayed the answers to recent ones](bug-archived-lookups-block-recent-ones.md)
 - [The check of attachments missed four amounts, and refused honest text](bug-attachment-boundaries.md)
 - [An XML attachment with `<?xml` inside it can be refused](bug-attachment-with-an-inner-declaration-is-refused.md)
 - [A backfill on a slow link downloaded several copies, and starved an observer](bug-backfill-copies-on-a-slow-link.md)
@@ -814,16 +817,21 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A control was superseded by an earlier one, and a paused connector undid a later one](bug-control-after-a-halt-is-superseded.md)
 - [A control's item stopped generated clients](bug-control-violates-schema.md)
 - [An interrupted `pelham control --id` applied twice](bug-control-with-an-id-applies-twice.md)
+- [Concurrent copies paid twice beside an equal open payment](bug-copies-beside-an-open-payment.md)
+- [The copies of open payments filled a disk that was smaller than `max_hot_bytes`](bug-copies-fill-a-small-disk.md)
 - [Copies of late uploads prolonged a large bank's backlog](bug-copies-prolong-a-backlog.md)
+- [A copy paid again after its creditor bank had moved](bug-copy-after-a-move.md)
 - [A pacs.002 or camt.056 with `CpyDplct` COPY took effect](bug-copy-for-information-acts.md)
 - [The key against a copy of the other type refused other payments](bug-copy-key-refuses-another-payment.md)
 - [A copy of a settled payment gets `ORIGINAL-RJCT`](bug-copy-names-a-rejected-original.md)
 - [A copy paid again under another `unique_transaction_id`](bug-copy-under-another-setting.md)
 - [Two settings let a copy pay again](bug-copy-without-a-common-key.md)
+- [A connector that lacked CPU time read a whole body before it refused it](bug-cpu-refusal-follows-the-body.md)
 - [With `--intact-ids`, `42` paid again after `0042`](bug-csv-rewritten-number.md)
 - [A comma in an earlier column paid that column's digits](bug-csv-shifted-amount.md)
 - [A total over two currencies, or a subtotal, was paid](bug-csv-totals.md)
 - [A request for defunding used up the outflow limit](bug-defunding-request-uses-limit.md)
+- [A delayed `pelham control --id` denied the effect of its recorded id](bug-delayed-control-denies-its-recorded-id.md)
 - [A delayed `pelham control --id` undid a later request](bug-delayed-control-with-an-id.md)
 - [A deleted retired key hid the revocation of the current one](bug-deleted-retired-key-hides-a-revocation.md)
 - [A directory entry was ignored, or taken for another](bug-directory-pays-another-member.md)
@@ -842,6 +850,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A gateway that slowed down gradually kept its small bank](bug-gradually-slower-gateway.md)
 - [`GrpSts` contradicted the transactions](bug-group-status.md)
 - [Answers guessed at a payload whose key is lost](bug-guesses-after-a-key-loss.md)
+- [One halt confirmed fast clocks](bug-halt-confirms-fast-clocks.md)
 - [Honest payloads were withheld, and their reservations rejected](bug-honest-payloads-withheld.md)
 - [`mode=immediate` kept the time limit of an instant payment](bug-immediate-mode-keeps-instant-deadline.md)
 - [Invalid key rotations delayed every bank's payments](bug-invalid-operations-delay-payments.md)
@@ -854,9 +863,11 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A settled link's retry got AM05 after a branch had left its head office](bug-link-after-a-branch-gets-an-entry.md)
 - [A linked message got ED05 and settled, and retries of links lost their results](bug-link-after-a-directory-change.md)
 - [One link document had several meanings](bug-link-document-meanings.md)
+- [The repeat of an open link waited for the archive](bug-link-marker-has-no-copy.md)
 - [The client made valid links fail for good](bug-link-split-by-the-client.md)
 - [A retry of a link rejected a leg that settled](bug-linked-retry-rejected.md)
 - [A wrong clock paid a participant's former member](bug-local-clock-routes-payments.md)
+- [A message of up to 1 MiB blocked its worker's freezes and answers](bug-long-message-blocks-its-worker.md)
 - [Two checks had been loosened after failing runs](bug-loosened-checks.md)
 - [A lost first entry stopped a live stream for good](bug-lost-first-entry-stops-stream.md)
 - [Lying standbys kept a small bank's median latency too low](bug-low-median-latency.md)
@@ -868,6 +879,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A stream from the observer stopped while no validator answered](bug-observer-stream-needs-validators.md)
 - [Offsetting waited 3 s on a quiet network](bug-offsetting-waits-for-idle-rounds.md)
 - [Returns of releases before 0.7.0 could pay again](bug-old-return-pays-again.md)
+- [A validator that omitted a batch's entries kept its rank](bug-omitted-entries-keep-their-rank.md)
 - [One Byzantine gateway made a client blame an honest one, and upload its retries again](bug-one-gateway-refutes-used-ids.md)
 - [The open business date was refused](bug-open-business-date-refused.md)
 - [The copies of open payments filled the disk](bug-open-payment-copies-fill-the-disk.md)
@@ -878,8 +890,10 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A moved bank's own `ClrSysRef` withheld its two-phase payloads](bug-own-clearing-reference-after-a-move.md)
 - [A client never returned to its own validator](bug-own-gateway-not-reconnected.md)
 - [An honest connector skipped an indirect participant's limit](bug-participant-limit-skipped.md)
+- [A removed member's participant could not move under rule version 4](bug-participant-of-a-removed-member-cannot-move.md)
 - [A pause of pushes added the own validator's payloads to a full link](bug-pause-drops-own-pushes.md)
 - [A control that waits in a paused connector can still undo a later one](bug-paused-connectors-reorder-controls.md)
+- [A long pacs.002 waited for the end of a connector's overload](bug-paused-socket-reads-once.md)
 - [A delivered payload stated another amount](bug-payload-hides-another-amount.md)
 - [Retries of pending transfers use up the rate limit](bug-pending-retries-use-the-rate.md)
 - [A PIN change locked the token, or stopped the connector](bug-pin-change.md)
@@ -903,6 +917,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [Repeated one-bit READYs cost far more than their sender was charged](bug-repeated-readies-visit-every-slot.md)
 - [A repeated `key rotate --key` reports an applied rotation as refused](bug-repeated-rotation-to-a-generated-key.md)
 - [Repeats miss every window of an inbound cut-off](bug-repeats-miss-every-inbound-window.md)
+- [A member's requests made validators offer an old snapshot](bug-requests-age-the-offered-snapshot.md)
 - [A validator in a restart loop fired no alert](bug-restart-loop-fires-no-alert.md)
 - [Five empty validators restarted a network from height 0](bug-restart-plan-below-a-checkpoint.md)
 - [A network restart that 0.6.0 had partly applied could not be finished](bug-restart-plan-changes-at-the-upgrade.md)
@@ -913,6 +928,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A CSV file or a payment to a new member lost its outcome](bug-retry-after-directory-change.md)
 - [A retry after a move in the directory lost its outcome](bug-retry-after-directory-move.md)
 - [A return was refused after some changes of the directory](bug-return-after-a-bank-has-left.md)
+- [A return that repeats a reservation's own `ClrSysRef` returns an earlier transfer](bug-return-repeats-own-clearing-reference.md)
 - [A return to a branch pays its head office's member, or is refused](bug-return-to-a-branch-selects-the-head-office.md)
 - [Open payments outlived a key's revocation](bug-revoked-key-open-payments.md)
 - [Each valid key rotation copied and encoded the configuration](bug-rotations-copy-the-configuration.md)
@@ -924,11 +940,15 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A restart could keep a second proposal from being verified](bug-second-proposal-not-verified.md)
 - [Acceptances, queued payments and legs that were sent after their deadline settled](bug-settled-after-deadline.md)
 - [A pause of under 2 s reordered controls](bug-short-pause-reorders-controls.md)
+- [With one honest gateway, a false list of used ids was never refuted](bug-silent-gateways-uphold-used-ids.md)
 - [A slow reading of the network's time served for too long](bug-slow-clock-reading-serves-too-long.md)
 - [A snapshot with many open payments never loaded over a slow link](bug-snapshot-restarts-on-slow-link.md)
 - [A stopped validator's reading moved ledger time](bug-stale-clock-reading.md)
 - [A registration changed the final status of a pacs.028](bug-status-before-registration.md)
 - [A pacs.028 by a reusable `TxId` got AB03, and its payment then settled](bug-status-by-a-reusable-transaction-id.md)
+- [A pacs.028 by location got another payment's ACSC](bug-status-request-by-location-has-no-direction.md)
+- [A pacs.028 about a reservation got the ACSC of its debtor's earlier transfer](bug-status-request-selects-an-immediate-payment.md)
+- [Payments beside an event stream were never refused for a lack of CPU time](bug-stream-connection-skips-backlog.md)
 - [A stream downloaded the payloads of its older reservations twice](bug-stream-downloads-payloads-twice.md)
 - [A stream gave an entry another date than its statement](bug-stream-has-wrong-business-date.md)
 - [A replayed document has other bytes under its `MsgId` after the upgrade](bug-streamed-documents-change-at-the-upgrade.md)

@@ -105,10 +105,37 @@ At 0f8cd115, which has that later change, the model check and 12,000 fresh simul
 
 **Question.** Do memory and latency stay flat for a whole hour at 30,000/s with kills, lost disks and an archive outage, and what is the memory that a validator keeps after a lost disk? One machine lacks the room for the hour's four archives. Four machines of 8 cores run one validator each.
 
+A first start failed, because generating the hour's load takes over a minute. The archives were in memory, and on three machines their oldest objects moved to disk behind symbolic links to make room.
+
+**Answer.** [The manual](../docs/internals/long-run.md#the-last-run) has the figures. The step after a lost disk did not last. Memory still rose by 124 to 273 MB, which was not traced; the ID filters grow too. The rising descriptors were no leak: `VolatileFileSystem` keeps one for each file, and the ID chain gains files.
+
 ## Sixth cluster
 
 **Question.** What do the later fixes cost or gain under attack on 120 machines? They change the mesh's repeats, the handling of READYs, the connector's queue and the entries of a pacs.008, and one machine saturates before any of that shows.
 
+d62e5c3a and bf7d9fe1 ran alternately, for 10 s under `mixed`. No run was void, and no check found a wrong answer.
+
+| case | d62e5c3a: p50 ms | p99 ms | round ms | bf7d9fe1: p50 ms | p99 ms | round ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `random` | 546; 519; 590 | 1,081; 1,262; 1,524 | 123; 118; 128 | 453; 563; 570 | 1,090; 1,614; 1,106 | 99; 122; 129 |
+| pacs.008 | 502; 532; 679 | 2,638; 2,163; 1,860 | 106; 113; 143 | 807; 818; 804 | **5,669; 4,358; 5,440** | 132; 132; 127 |
+| two phases, until final | | 2,558 | 129 | | 4,176 | 129 |
+| pauses | 508 | 1,302 | 128 | 662 | 1,532 | 154 |
+
+**Answer.** The library's path is unchanged, and pacs.008 is much slower: 31,000 to 41,000 payments were late, against 2,000 to 7,000. Its executors took 14.7 cores against 8.4 in the first pair. One machine with 13 validators had shown nothing (p99 111 to 126 ms against 115 to 122). With 120 validators under attack, its p99 through the library was 2,265 to 2,720 ms against 1,995 to 2,437.
+
 ## Seventh cluster
 
 **Question.** Did the connector's queue or the third entry slow pacs.008 down? And are rotating pauses really slower? 5ddeba47 has the queue, and not the entry.
+
+| case | d62e5c3a | 5ddeba47 | 2d18013f |
+| --- | --- | --- | --- |
+| pacs.008, p99 ms | 2,785; 2,228; 2,441 | 2,245†; 2,605; 6,783† | 5,636; 8,651; 9,765 |
+| its 429s | 8,589; 3,995; 10,230 | 10,024; 6,103; 52,429 | 45,514; 23,309; 73,169 |
+| pauses, round ms | 181†; 175† | | 226; 227 |
+| pauses, p50 ms | 788†; 876† | | 1,142; 1,178 |
+
+† marks a void run. In the last one of 5ddeba47, one machine did not finish its checks.
+
+**Answer.** The loss through pacs.008 probably came after 5ddeba47, which points to the third entry, but two of that commit's three runs were void. The entry stays, because the bug that it fixes is a double payment. The queue did not lower the number of 429s here, although it had on one machine.
+Rounds under pauses were longer in all three pairs. A paused validator therefore no longer sends [overdue repeats](bug-repeats-miss-every-inbound-window.md), which these runs did not test.

@@ -17,7 +17,7 @@ It judged two trends broken:
 
 **The second trial**, 200 s at 1,500/s on a busier machine and after [the redesign of repair](one-scrubber-one-fetcher.md), broke no verdict. The median second's p99 went from 557 to 655 ms, 518 transfers took over 2 s, and memory was `unknown`.
 
-**Half an hour at 30,000/s** on e25759ed is [in the manual](../docs/internals/long-run.md#the-last-run). It is the first run that judged memory, and that verdict was broken. Each validator's memory in MB:
+**Half an hour at 30,000/s** on e25759ed had 54 million transfers, a p99 of 318 ms, and a step from 1,299 to 1,946 MB after a lost disk. [The manual](../docs/internals/long-run.md#the-last-run) has a later hour. It is the first run that judged memory, and that verdict was broken. Each validator's memory in MB:
 
 | second | 0: killed | 1: wiped at 360, power loss at 1,368 | 2: power loss at 576, wiped at 936 | 3: never restarted |
 | --- | --- | --- | --- | --- |
