@@ -139,3 +139,7 @@ d62e5c3a and bf7d9fe1 ran alternately, for 10 s under `mixed`. No run was void, 
 
 **Answer.** The loss through pacs.008 probably came after 5ddeba47, which points to the third entry, but two of that commit's three runs were void. The entry stays, because the bug that it fixes is a double payment. The queue did not lower the number of 429s here, although it had on one machine.
 Rounds under pauses were longer in all three pairs. A paused validator therefore no longer sends [overdue repeats](bug-repeats-miss-every-inbound-window.md), which these runs did not test.
+
+## Eighth cluster
+
+**Question.** Does that change restore the rounds under pauses? A build with the mesh of d62e5c3a shows whether the mesh is the cause at all.
