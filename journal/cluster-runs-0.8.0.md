@@ -151,3 +151,7 @@ Rounds under pauses were longer in all three pairs. In 8c8cddd1 a paused validat
 | 8c8cddd1 | 260†; 266†; 241 | 7,733; 7,209; 5,374 | 14,190 |
 
 **Answer.** No, so the change was undone. The mesh explains about half of the loss, and the rest is not traced. Seven of the nine runs were void.
+
+## Ninth cluster
+
+**Question.** Which commits after the mesh's fix lengthen the rounds under pauses? One machine saturates first, so four commits run in turn, four times each.
