@@ -6,7 +6,8 @@ use pelham_client::CertifiedEntry;
 use pelham_payments::get_linked_id;
 use pelham_scheme::EntryDetails;
 use pelham_types::{
-    AccountId, Configuration, Digest, Entry, Header, Height, OPERATOR, Receipt, Role, TransferId,
+    AccountId, Configuration, Control, Digest, Entry, Header, Height, Kind, NO_LIMIT, OPERATOR,
+    Receipt, Role, TransferId,
 };
 use serde::Serialize;
 
@@ -34,6 +35,8 @@ pub struct TransferView {
     parties: String,
     #[serde(skip)]
     role: Role,
+    #[serde(skip)]
+    is_limit_removal: bool,
 }
 
 impl TransferView {
@@ -70,6 +73,15 @@ impl TransferView {
                 }
             },
             role,
+            is_limit_removal: instruction.amount == NO_LIMIT
+                && matches!(
+                    instruction.kind,
+                    Kind::SetControl {
+                        control: Control::PaymentLimit
+                            | Control::OutflowLimit { .. }
+                            | Control::BilateralLimit { .. }
+                    }
+                ),
         }
     }
 
@@ -104,6 +116,7 @@ impl fmt::Display for TransferView {
             (None, Role::Marker) => "a marker".into(),
             (None, _) => match self.details.event {
                 Some(event) if currency == "XXX" => event.into(),
+                Some(event) if self.is_limit_removal => format!("{event}, no {currency} limit"),
                 Some(event) => format!("{event}, {amount} {currency}"),
                 None => format!("{amount} {currency}"),
             },
@@ -130,4 +143,46 @@ pub fn format_member(configuration: &Configuration, member: AccountId) -> String
 pub fn format_time(time_ms: u64) -> String {
     let time = jiff::Timestamp::from_millisecond(time_ms.try_into().unwrap_or(i64::MAX));
     time.map_or_else(|_| time_ms.to_string(), |time| format!("{time:.0}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_types::{
+        CurrencyCode, FaultBounds, Instruction, Outcome, development::DevelopmentNetwork,
+    };
+
+    use super::*;
+
+    #[test]
+    fn removal_of_a_limit_shows_no_amount() {
+        let bounds = FaultBounds::from_validator_count(6).unwrap();
+        let genesis = DevelopmentNetwork::generate(bounds, &mut rand::rng()).genesis;
+        let header = Header {
+            height: 1,
+            previous_header: Digest::ZERO,
+            block_digest: Digest::ZERO,
+            time_ms: 0,
+            entry_count: 1,
+            outcomes_root: Digest::ZERO,
+            balances_root: Digest::ZERO,
+        };
+        for (control, amount, expected) in [
+            (Control::PaymentLimit, NO_LIMIT, "control, no EUR limit of "),
+            (Control::OutflowLimit { window_ms: u32::MAX }, NO_LIMIT, "control, no EUR limit of "),
+            (Control::PaymentLimit, 100, "control, 1.00 EUR of "),
+            (Control::BalanceFloor, NO_LIMIT, "control, 92233720368547758.07 EUR of "),
+        ] {
+            let instruction = Instruction::new_limit(
+                TransferId::nil(),
+                control,
+                None,
+                CurrencyCode(*b"EUR"),
+                amount,
+            );
+            let entry = Entry { debtor: AccountId(0), instruction, outcome: Outcome::Recorded };
+            let configuration = Configuration::from_genesis(&genesis);
+            let text = TransferView::new(&configuration, &header, 0, &entry).to_string();
+            assert!(text.contains(expected), "{text}");
+        }
+    }
 }
