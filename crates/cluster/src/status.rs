@@ -17,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The main fields of a validator's `/status` document.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ValidatorStatus {
-    /// `starting`, `asking`, `recovering`, `catching_up` or `ready`.
+    /// `starting`, `asking`, `recovering`, `catching_up`, `ready` or `stalled`.
     pub phase: String,
     /// Whether the validator takes part in consensus and has a recent certificate.
     pub is_ready: bool,

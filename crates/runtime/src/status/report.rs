@@ -17,8 +17,8 @@ use crate::archiving::StorageReport;
 const FRESH_CERTIFICATE_AGE: Duration = Duration::from_secs(2);
 /// The phase before the core has replayed its log.
 pub(super) const STARTING: &str = "starting";
-pub(super) const PHASE_NAMES: [&str; 5] =
-    [STARTING, "asking", "recovering", "catching_up", "ready"];
+pub(super) const PHASE_NAMES: [&str; 6] =
+    [STARTING, "asking", "recovering", "catching_up", "ready", "stalled"];
 
 /// Whether the network settles payments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -132,7 +132,7 @@ impl SharedStatus {
             run_id: self.run_id,
             process_id: std::process::id(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
-            phase: snapshot.as_ref().map_or(STARTING, |_| get_phase_name(status.phase)),
+            phase: snapshot.as_ref().map_or(STARTING, |_| get_phase_name(status)),
             is_ready: unready_reason.is_none(),
             has_caught_up: snapshot.as_ref().is_some_and(|snapshot| snapshot.has_caught_up),
             unready_reason,
@@ -248,11 +248,30 @@ impl SharedStatus {
     }
 }
 
-pub(super) fn get_phase_name(phase: Phase) -> &'static str {
-    match phase {
+pub(super) fn get_phase_name(status: &Status) -> &'static str {
+    match status.phase {
         Phase::Asking => "asking",
         Phase::Recovering => "recovering",
         Phase::CatchingUp => "catching_up",
+        Phase::Ready if status.stall.is_some() => "stalled",
         Phase::Ready => "ready",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelham_validator::Stall;
+
+    use super::*;
+
+    #[test]
+    fn stalled_validator_is_not_in_the_phase_ready() {
+        let stall =
+            Stall { task_name: "the batch log's sync", duration_us: 11_000_000, is_hung: true };
+        let names = [None, Some(stall)].map(|stall| {
+            get_phase_name(&Status { phase: Phase::Ready, stall, ..Status::default() })
+        });
+        assert_eq!(names, ["ready", "stalled"]);
+        assert!(names.iter().all(|name| PHASE_NAMES.contains(name)));
     }
 }
