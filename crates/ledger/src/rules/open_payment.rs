@@ -38,7 +38,7 @@ impl<Index> BlockContext<'_, Index> {
         require(is_near, Outcome::LimitExceeded)
     }
 
-    /// Opens the payment that gets the next entry, unless its debtor has too many.
+    /// Opens the payment that gets the next entry, unless its debtor or the ledger has too many.
     ///
     /// One creditor can take only a third of the capacity that the debtor's other payments leave.
     /// So a silent creditor blocks only payments to itself.
@@ -52,7 +52,8 @@ impl<Index> BlockContext<'_, Index> {
         let free_count =
             self.configuration.get_open_payment_limit(terms.debtor).saturating_sub(open_count);
         let pair_count = self.open_payments.count_pair_payments(&terms);
-        require(2 * pair_count < free_count, Outcome::TooManyOpenPayments)?;
+        let is_full = self.has_version_5() && self.open_payments.is_full();
+        require(2 * pair_count < free_count && !is_full, Outcome::TooManyOpenPayments)?;
         let payment =
             OpenPayment { first_entry: self.get_next_cursor(), terms, deadline_ms, condition };
         self.count_payment(&payment, 1);

@@ -9,6 +9,8 @@ use pelham_types::{AccountId, CurrencyCode, Digest, Link, LinkLeg, client_protoc
 
 use super::{MerkleTable, Shared, sorted_map::SortedMap};
 
+/// The most open payments of all debtors under rule version 5, whatever their limits. They fit in a checkpoint.
+const MAX_TOTAL_PAYMENTS: usize = 1 << 23;
 const MAX_PAGE_PAYMENTS: usize = 32;
 /// A page with at most this many payments moves into the one before it, if that has room. So no
 /// order of answers leaves a page for each payment.
@@ -55,6 +57,8 @@ pub(crate) type QueueId = (AccountId, CurrencyCode);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct OpenPayments {
     pages: MerkleTable<Shared<Page>>,
+    /// The number of payments in `pages`.
+    payment_count: usize,
     /// For the start of each used page, its row and its deadline bound. Each of its payments with an
     /// earlier deadline is in `overdue`.
     page_rows: SortedMap<Cursor, (u32, u64)>,
@@ -117,6 +121,10 @@ impl OpenPayments {
         &self.pages
     }
 
+    pub fn is_full(&self) -> bool {
+        self.payment_count >= MAX_TOTAL_PAYMENTS
+    }
+
     pub fn iter_payments(&self) -> impl Iterator<Item = &OpenPayment> {
         self.pages.iter_cells().flat_map(|page| &page.payments)
     }
@@ -176,6 +184,7 @@ impl OpenPayments {
         if payments.len() <= SPARSE_PAGE_PAYMENTS {
             self.dissolve_page(start, row, bound_ms);
         }
+        self.payment_count -= 1;
         self.overdue.remove_value(payment.get_overdue_key());
         let LinkLeg { debtor, currency, .. } = payment.terms;
         match payment.condition {
@@ -291,6 +300,7 @@ impl OpenPayments {
     fn index_payment(&mut self, payment: &OpenPayment) {
         let &OpenPayment { first_entry, terms, deadline_ms, condition } = payment;
         let LinkLeg { debtor, currency, .. } = terms;
+        self.payment_count += 1;
         self.pair_totals.update_value(get_pair_key(&terms), |totals| {
             let (count, reserved) = totals.unwrap_or_default();
             Some((count + 1, reserved.saturating_add(payment.get_reserved_amount())))
@@ -371,7 +381,7 @@ fn get_pair_key(
 
 impl PartialEq for OpenPayments {
     fn eq(&self, other: &Self) -> bool {
-        self.pages == other.pages
+        self.pages == other.pages && self.payment_count == other.payment_count
     }
 }
 

@@ -119,6 +119,41 @@ fn silent_creditor_and_full_debtors_block_no_other_payment() {
     assert!(banks.fixture.ledger.has_consistent_reservations());
 }
 
+/// The operators have raised every limit. See `journal/bug-open-payments-exceed-a-checkpoint.md`.
+#[test]
+fn known_issue_only_rule_version_5_bounds_the_total_of_open_payments() {
+    const MAX_COUNT: usize = 1 << 23;
+    const BLOCK_PAYMENT_COUNT: usize = 1 << 14;
+    let mut banks = Banks::with_rule_version(4);
+    for member in 0..MEMBER_COUNT {
+        banks.add_funding(member, 1 << 30);
+        let (member, limit) = (AccountId(member), Some(1 << 20));
+        banks.add_operation(Operation::SetOpenPaymentLimit { member, limit });
+    }
+    let open_payments = |banks: &mut Banks, count: usize, kind: Kind| {
+        for index in 0..count as u16 {
+            let debtor = index % MEMBER_COUNT;
+            banks.add_payment(kind, debtor, (debtor + 1 + index % 11) % MEMBER_COUNT, 1);
+        }
+        // No id is repeated, and the index would take most of the memory.
+        banks.fixture.index = Default::default();
+        count_outcome(&banks.execute_block(0), Outcome::Reserved)
+    };
+    let lasting = Kind::Reservation { deadline_ms: START_MS + 86_400_000 };
+    assert_eq!(open_payments(&mut banks, 3, RESERVED), 3);
+    for index in 0..MAX_COUNT / BLOCK_PAYMENT_COUNT {
+        let count = BLOCK_PAYMENT_COUNT - usize::from(index == 0);
+        assert_eq!(open_payments(&mut banks, count, lasting), count);
+    }
+    banks.activate_version_5();
+    banks.execute_block(0);
+    banks.add_payment(lasting, 0, 1, 1);
+    assert_eq!(list_outcomes(&banks.execute_block(0)), [Outcome::TooManyOpenPayments]);
+
+    assert_eq!(count_outcome(&banks.execute_block(10_001), Outcome::Expired), 3);
+    assert_eq!(open_payments(&mut banks, 2, lasting), 1);
+}
+
 /// See `journal/open-payments.md`.
 #[test]
 #[should_panic(expected = "an overdue payment holds its funds")]
