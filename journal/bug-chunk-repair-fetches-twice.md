@@ -13,4 +13,4 @@
 
 **Test.** `repair_asks_only_as_many_holders_as_a_bundle_needs`.
 
-**Still open.** On a slow link the requests become overdue before saturation is measured, so further holders are asked. No test shows that, because their number depends on the timing of real connections.
+**Still open.** On a slow link the requests become overdue before saturation is measured, so further holders are asked. `known_issue_requests_become_overdue_before_saturation_is_measured` shows that on a simulated link.

@@ -15,4 +15,4 @@
 
 **Test.** `a_submit_token_gets_one_report_for_used_and_unused_locations` sends all four messages to a real connector.
 
-**What stays open.** A used location takes more reads, so the response time can differ. That is not measured.
+**What stays open.** A used location takes more reads, so the response time can differ. `known_issue_the_response_time_shows_whether_a_location_is_used` shows one more round trip on a simulated clock.

@@ -71,3 +71,19 @@ fn voter_without_the_batch_counts_acks_before_and_after_one_ready() {
         assert_eq!(digests, [BATCH.digest], "{early_count} ACKs before the READY");
     }
 }
+
+/// The Byzantine validators 1 to 6 ACK only toward the proposer, and 13 timely ones toward all. Two
+/// validators are silenced, and in the second case a third is slow. See `journal/timely-acks.md`.
+#[test]
+fn known_issue_with_k_plus_one_untimely_peers_a_proposable_batch_is_unavailable_to_voters() {
+    let [proposer, voter] = [1..20, 7..20].map(|ackers| {
+        let mut availability = create_availability();
+        receive_readies(&mut availability, 7..8, BATCH.digest);
+        receive_acks(&mut availability, ackers);
+        availability
+    });
+    assert_eq!(voter.iter_available_digests(BATCH.name).next(), None);
+    let proposals = [22..24, 21..24]
+        .map(|untimely| proposer.list_proposable(2, untimely.map(ValidatorIndex).collect()));
+    assert_eq!(proposals, [vec![], vec![BATCH]]);
+}

@@ -29,7 +29,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    HeightTracker, Ledger, MAX_CONFIGURATION_AGE, Terms, Unavailable,
+    HeightTracker, Ledger, Terms, Unavailable,
+    booking::has_evident_date,
     configuration_check::DirectoryHistory,
     content_queue::ContentQueue,
     legacy,
@@ -407,22 +408,15 @@ impl Submission {
         if let Some(entry) = result.get_entry() {
             self.settler.heights.record_header(entry.get_header());
             self.get_client().record_nonce_time(entry, self.started_at);
-            if !self.has_evident_date(entry.get_header()) {
+            if !has_evident_date(
+                &self.get_configuration(),
+                self.get_age(),
+                entry.get_header().time_ms,
+            ) {
                 Box::pin(self.prove_business_date(entry.get_header())).await;
             }
         }
         result
-    }
-
-    /// Returns whether the configuration that the input was checked against gives the business date of `header`. A
-    /// proof would cost each payment a round trip, so only a late result or one near a cut-over waits for it.
-    fn has_evident_date(&self, header: &Header) -> bool {
-        let (configuration, margin) = (self.get_configuration(), 2 * MAX_CONFIGURATION_AGE);
-        let earlier_ms = header.time_ms.saturating_sub(margin.as_millis() as u64);
-        configuration.cutovers.is_empty()
-            || (self.get_age() < MAX_CONFIGURATION_AGE
-                && configuration.get_business_date(earlier_ms)
-                    == configuration.get_business_date(header.time_ms))
     }
 
     /// The outcome is certified, so it stands also if this read fails.
@@ -583,7 +577,11 @@ impl Ledger for Submission {
         let completion = self.run_until_deadline(wait).await.and_then(Result::ok);
         let completion = completion.ok_or(Unavailable)?;
         self.settler.heights.record_header(completion.get_header());
-        if !self.has_evident_date(completion.get_header()) {
+        if !has_evident_date(
+            &self.get_configuration(),
+            self.get_age(),
+            completion.get_header().time_ms,
+        ) {
             Box::pin(self.prove_business_date(completion.get_header())).await;
         }
         Ok(completion)

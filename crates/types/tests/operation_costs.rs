@@ -90,6 +90,21 @@ fn rotations_share_one_copy_of_the_configuration() {
     assert_eq!(parent.members[0].keys.get_records().len(), 1);
 }
 
+/// See `journal/bug-rotations-copy-the-configuration.md`.
+#[test]
+#[should_panic(expected = "a block's first rotation copies every account")]
+fn known_issue_block_with_a_rotation_copies_the_configuration() {
+    let (parent, operation) = (Arc::new(build_configuration()), build_valid_rotation(1, true));
+    let mut configuration = parent.clone();
+    ALLOCATION_COUNT.set(0);
+    Configuration::apply_operation_in_place(&mut configuration, &operation, &build_context())
+        .unwrap();
+    assert!(
+        ALLOCATION_COUNT.get() < ACCOUNT_COUNT,
+        "a block's first rotation copies every account"
+    );
+}
+
 #[test]
 fn rotation_is_refused_exactly_above_the_size_limit_and_without_a_copy() {
     const MAX_BYTES: usize = 13 << 19;

@@ -622,6 +622,18 @@ mod tests {
         }
     }
 
+    /// The validator's own log may be a backup, so q - 1 answers may lack the highest notarization.
+    /// See `journal/abstention-after-reboot.md`.
+    #[test]
+    #[should_panic(expected = "the bound rests on q - 1 answers")]
+    fn known_issue_abstainer_counts_its_own_log_after_a_handover() {
+        let mut restart = start_abstention();
+        restart.enter_epoch(QUORUM, 8, 10);
+        add_answers(&mut restart, 1..=3);
+        assert_eq!(advance_to(&mut restart, 0, 10), None);
+        assert_eq!(restart.get_status().abstention_bound, None, "the bound rests on q - 1 answers");
+    }
+
     fn build_state(
         recovery_cause: Option<RecoveryCause>,
         first_signing_round: Round,

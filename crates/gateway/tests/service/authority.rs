@@ -94,6 +94,25 @@ fn only_bundles_under_its_own_key_count_toward_a_members_rate_limit() {
     );
 }
 
+/// The second bundle has the same payments, as from another connector. See `journal/bug-pending-retries-use-the-rate.md`.
+#[test]
+#[should_panic(expected = "the copies have used the rate")]
+fn known_issue_copies_of_pending_payments_count_twice_toward_a_rate_limit() {
+    let limit = Operation::SetRateLimit { member: MEMBER, max_transfers_per_second: Some(100) };
+    let (mut chain, _, state) = create_gateway_after(limit);
+    let [original, next] = [80, 1].map(|count| chain.generate_bundle(MEMBER, count, 0).bundle);
+    let reversed = original.instructions.iter().rev().copied().collect();
+    let copy = chain.sign_bundle(MEMBER, reversed, Vec::new()).bundle;
+    let admissions = [(3, original), (4, copy)].map(|(author, bundle)| {
+        let name = BatchName { round: 1, author: ValidatorIndex(author) };
+        let batch = Batch { clock: None, name, bundles: vec![bundle] };
+        state.record_stored_batch(0, &HashedBatch::new(&chain.network.id, batch.into()));
+        state.check_submission(0, MEMBER, &next).is_ok()
+    });
+    assert!(admissions[0]);
+    assert!(admissions[1], "the copies have used the rate");
+}
+
 #[test]
 fn credit_returns_if_another_authors_copy_executes_first_but_was_stored_later() {
     for (first_stored_author, is_returned) in [(1, true), (0, false)] {

@@ -68,8 +68,8 @@ async fn an_evicted_payload_is_read_again_without_a_lookup() {
     }
 }
 
-#[tokio::test]
-async fn an_evicted_payload_is_not_read_again_if_the_caller_has_its_content() {
+/// Returns a stream that has kept only the last of its reservations' payloads, and those reservations, which are accepted.
+async fn start_with_evicted_payloads() -> (Arc<Fixture>, PaymentStream, Vec<StreamedTransfer>) {
     let fixture = start_funded(AccountId(2)).await;
     fixture.start_certifying();
     let [debtor, creditor] = [2, 3].map(|member| fixture.create_client(AccountId(member)));
@@ -87,7 +87,29 @@ async fn an_evicted_payload_is_not_read_again_if_the_caller_has_its_content() {
     for first in &firsts {
         creditor.transfer(Transfer::new_answer(&first.entry, None)).await.unwrap();
     }
+    (fixture, stream, firsts)
+}
 
+/// See `journal/bug-stream-downloads-payloads-twice.md`.
+#[tokio::test]
+#[should_panic(expected = "payloads are downloaded again")]
+async fn known_issue_a_completion_downloads_an_evicted_payload_again() {
+    let (_fixture, mut stream, _) = start_with_evicted_payloads().await;
+    let (mut completion_count, mut download_count) = (0, 0);
+    while completion_count < PAYMENT_COUNT {
+        // The stream asks before each download.
+        let page = stream.next_page_with(|_| {
+            download_count += 1;
+            false
+        });
+        completion_count += timeout(TIMEOUT, page).await.unwrap().unwrap().len();
+    }
+    assert_eq!(download_count, 0, "payloads are downloaded again");
+}
+
+#[tokio::test]
+async fn an_evicted_payload_is_not_read_again_if_the_caller_has_its_content() {
+    let (_fixture, mut stream, firsts) = start_with_evicted_payloads().await;
     let (missing_key, mut completions) = (firsts[3].entry.get_payment_key(), Vec::new());
     while completions.len() < PAYMENT_COUNT {
         let page = stream.next_page_with(|key| *key != missing_key);

@@ -8,6 +8,7 @@ mod budgets;
 mod checks;
 mod execution;
 mod links;
+mod member_lists;
 mod terminations;
 mod version_4;
 

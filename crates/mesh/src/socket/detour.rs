@@ -100,6 +100,17 @@ mod tests {
         text.parse().unwrap()
     }
 
+    /// The NAT's only working flow is from an address that is not published.
+    #[test]
+    #[should_panic(expected = "the link sends only into the stale flow")]
+    fn known_issue_packet_from_another_ip_address_starts_no_detour() {
+        let addresses = ["10.0.0.2:1024", "10.0.0.1:7400"].map(parse_address);
+        let mut detour = Detour::default();
+        detour.record_packet(0, addresses, &[]);
+        let destination = detour.update_state(SECOND_US, true, true);
+        assert_eq!(destination, Some(addresses[0]), "the link sends only into the stale flow");
+    }
+
     #[test]
     fn detour_needs_a_dormant_link_a_free_slot_and_a_recent_packet_from_another_port() {
         let configured = parse_address("10.0.0.1:7400");

@@ -269,6 +269,54 @@ fn a_repeated_clearing_reference_selects_no_payment_of_another_member() {
     }
 }
 
+/// See `journal/bug-own-clearing-reference-after-a-move.md`.
+#[test]
+#[should_panic(expected = "another member keeps the answer pending")]
+fn known_issue_another_members_reservation_keeps_an_answer_by_the_debtor_bank_pending() {
+    for has_forwarded_payment in [false, true] {
+        let (fixture, id) = (Fixture::new(IdElement::Uetr), UETR.parse().unwrap());
+        fixture.access_chain(|x| x.register_elements(OTHER_DEBTOR, [Some(IdElement::Uetr); 2]));
+        let location = format_location(&reserve_payment(&fixture, DEBTOR, id, PACS008.into()));
+        if has_forwarded_payment {
+            let forwarded = add_element(PACS008, &format_agent("InstgAgt", "BKACZZ00"));
+            let forwarded = forwarded.replace("</PmtId>", &format!("{location}</PmtId>"));
+            reserve_payment(&fixture, OTHER_DEBTOR, id, forwarded);
+        }
+        let bank = format_agent("DbtrAgt", "BKAAZZ00");
+        let answer = build_acceptance(&format!("{location}<OrgnlTxRef>{bank}</OrgnlTxRef>"));
+        let summary = summarize_report(&fixture.submit_message(CREDITOR, &answer));
+        assert!(
+            summary != "PDNG" || !has_forwarded_payment,
+            "another member keeps the answer pending"
+        );
+        assert_eq!(summary, "ACSC");
+    }
+}
+
+/// The clock is simulated, and each read takes 15 ms on average. See `journal/bug-submit-token-probes-locations.md`.
+#[test]
+#[should_panic(expected = "a used location takes longer")]
+fn known_issue_the_response_time_shows_whether_a_location_is_used() {
+    const REQUEST_COUNT: u32 = 200;
+    let fixture = Fixture::new(IdElement::Uetr);
+    let used = fixture.settle_message(DEBTOR, PACS008);
+    let unused = format!("{}-99", used.split_once('-').unwrap().0);
+    let [used_time, unused_time] = [used, unused].map(|location| {
+        let request = name_original(PACS028, &format!("UETR={}", TransferId::from_u128(7)))
+            .replace("</TxInf>", &format!("<ClrSysRef>{location}</ClrSysRef></TxInf>"));
+        fixture.run_session(DEBTOR, async |session| {
+            let started_at = tokio::time::Instant::now();
+            for _ in 0..REQUEST_COUNT {
+                let report = send_message(session, request.clone(), false).await;
+                assert_eq!(summarize_report(&report), "PDNG");
+            }
+            started_at.elapsed() / REQUEST_COUNT
+        })
+    });
+    let difference_ms = used_time.abs_diff(unused_time).as_millis();
+    assert!(difference_ms < 7, "a used location takes longer: {used_time:?}, {unused_time:?}");
+}
+
 /// Without `OrgnlTxRef` a request is about an outgoing payment, but its location selects an incoming one too.
 #[test]
 fn a_status_request_without_original_agents_selects_no_payment_of_another_member() {

@@ -8,6 +8,7 @@ use crate::{
     examples::{PACS004, PACS008, PACS028, format_agent},
     fixture::{CREDITOR, DEBTOR, Fixture, summarize_report},
     memory::START_TIME_MS,
+    moved_creditors::move_bank,
 };
 
 const DAY_MS: u64 = 86_400_000;
@@ -162,4 +163,29 @@ fn known_issue_a_cutover_of_rule_version_4_gives_earlier_blocks_a_date() {
     configuration.first_day_height = None;
     let date = find_business_date(&configuration, header.height, header.time_ms);
     assert_eq!(date, None, "a block before the first day has a date");
+}
+
+/// See `journal/bug-rejected-return-settles-after-a-move.md`.
+#[test]
+fn known_issue_a_return_that_names_only_the_bank_is_rejected_after_an_undated_move() {
+    for (member, expected) in [(DEBTOR, "ACSC"), (SUCCESSOR, "RJCT AG09")] {
+        let fixture = Fixture::new(Uetr);
+        move_bank(&fixture, Some(DEBTOR));
+        fixture.settle_message(DEBTOR, &PACS008.replace("BKAAZZ00", "CREDZZ00"));
+        move_bank(&fixture, Some(member));
+        fixture.assert_statuses(CREDITOR, [(PACS004.replace("BKAAZZ00", "CREDZZ00"), expected)]);
+    }
+}
+
+#[test]
+fn known_issue_a_status_request_that_names_only_a_departed_bank_is_refused() {
+    let agents = format_agent("DbtrAgt", "CREDZZ00") + &format_agent("CdtrAgt", "BKABZZ00");
+    let query = PACS028.replace("</TxInf>", &format!("<OrgnlTxRef>{agents}</OrgnlTxRef></TxInf>"));
+    for (member, expected) in [(Some(DEBTOR), "ACSC"), (None, "FF01")] {
+        let fixture = Fixture::new(Uetr);
+        move_bank(&fixture, Some(DEBTOR));
+        fixture.settle_message(DEBTOR, &PACS008.replace("BKAAZZ00", "CREDZZ00"));
+        move_bank(&fixture, member);
+        fixture.assert_statuses(CREDITOR, [(query.clone(), expected)]);
+    }
 }

@@ -19,6 +19,7 @@ mod old_messages;
 mod open_payments;
 mod payloads;
 mod proved_answers;
+mod release_0_7_keys;
 mod requests;
 mod returns;
 mod selection;

@@ -261,3 +261,24 @@ fn a_link_without_a_marker_stays_a_repeat_if_another_legs_creditor_moves() {
     let results = submit_legs(&fixture, DEBTOR, &legs);
     assert!(!matches!(results[..], [TransferResult::Conflict(_)]), "{results:?}");
 }
+
+/// The link names the member itself, and its correction a bank that has left that member.
+#[test]
+#[should_panic(expected = "the correction has the earlier link's result")]
+fn known_issue_a_corrected_link_without_a_marker_gets_the_earlier_result() {
+    let fixture = Fixture::new(Uetr);
+    move_bank(&fixture, Some(CREDITOR));
+    let mut legs = [DEBTOR, OTHER_DEBTOR].map(|debtor| (debtor, Transfer::new(CREDITOR, EUR, 7)));
+    for member in [OTHER_DEBTOR, DEBTOR] {
+        // A document without creditor names has no marker, like a link of release 0.7.0.
+        let unnamed =
+            LinkDocument::new(legs.to_vec(), None).unwrap().into_own_legs(member).unwrap();
+        fixture.run_session(member, async |session| unnamed.settle_legs(session).await);
+    }
+    assert_eq!(fixture.get_net_paid_amount(), 7);
+    move_bank(&fixture, Some(AccountId(2)));
+    (legs[1].1.creditor, legs[1].1.has_indirect_creditor) = (AccountId(2), true);
+    let results = submit_legs(&fixture, DEBTOR, &legs);
+    let has_result = matches!(results[..], [TransferResult::Certified(_)]);
+    assert!(!has_result, "the correction has the earlier link's result");
+}

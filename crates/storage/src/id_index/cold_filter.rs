@@ -224,4 +224,11 @@ mod tests {
         assert!(late.0 < 2600 && late.1, "{late:?}");
         assert!(five_years.0 < 2600 && !five_years.1, "{five_years:?}");
     }
+
+    /// A new ID reads the cold filter, and each uncovered run that memory cannot exclude. See `journal/cold-filters.md`.
+    #[test]
+    #[should_panic(expected = "a new ID needs further reads")]
+    fn known_issue_uncovered_filters_exceed_their_memory_at_a_trillion_ids() {
+        assert!(simulate_coverings(1_000_000_000_000).1, "a new ID needs further reads");
+    }
 }
