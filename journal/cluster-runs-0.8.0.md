@@ -155,3 +155,10 @@ Rounds under pauses were longer in all three pairs. In 8c8cddd1 a paused validat
 ## Ninth cluster
 
 **Question.** Which commits after the mesh's fix lengthen the rounds under pauses? One machine saturates first, so four commits run in turn, four times each.
+
+**Answer. None does, and the question was wrong.** Rounds took 212 to 259 ms at 5ddeba47, 227 to 242 at 12017da4 and 222 to 265 at 2d18013f, against 166 to 201 at d62e5c3a.
+But only d62e5c3a had been built with the release profile. We had built the later commits incrementally and without link-time optimization, to save time, and they took 20 to 40% more CPU time in every thread. **The sixth to the eighth cluster have the same fault.** Two reviews found it independently, from the CPU times of threads that no commit had touched.
+
+## Tenth cluster
+
+**Question.** What is left of both regressions when every program has the release profile? Does b26481e1, which sends fewer overdue repeats to silent peers, remove the rest under pauses?
