@@ -27,6 +27,6 @@ A link is sent only once, so its legs select their keys by look-ups first. Befor
 
 **A race that remained.** A leg got AM05 with `ORIGINAL-ACSC` if an equal payment of its type was certified between that look-up and the link, so its bank could book a payment that it had not made.
 The leg's key is now shared like any type key: a conflict leaves the id unused, and the holder decides how it is closed. It is a duplicate only of the other type, and otherwise gets AB03, while the other legs get ED05.
-The link still fails, because the ledger fails it for good once it skips one leg's group. Test: `a_leg_that_an_equal_payment_overtakes_is_a_duplicate_only_of_the_other_type`.
+The link still fails, because the ledger fails it for good once it skips one leg's group. Tests: `a_leg_that_an_equal_payment_of_the_other_type_overtakes_is_a_duplicate` and `known_issue_a_link_fails_if_an_equal_payment_of_its_type_overtakes_a_leg`.
 
 **Tests.** `a_copy_of_the_other_type_names_no_rejection_once_a_later_attempt_has_settled` and `a_leg_is_a_duplicate_only_of_a_payment_of_the_other_type`.

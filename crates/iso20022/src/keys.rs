@@ -36,7 +36,12 @@ impl Transaction {
         elements: IdElements,
     ) -> Option<TransferId> {
         let transaction_id = self.references.derive_id(IdElement::TransactionId)?;
-        (elements.get_element(self.get_type_name()) == Some(IdElement::Uetr))
+        // A copy of the other type may lack the `TxId` as a key. Without a `UETR`, the type key stops it.
+        let is_needed_across_types = self.find_different_elements(elements)
+            == Some((IdElement::TransactionId, IdElement::Uetr))
+            && self.references.derive_id(IdElement::Uetr).is_some();
+        (elements.get_element(self.get_type_name()) == Some(IdElement::Uetr)
+            || is_needed_across_types)
             .then(|| self.derive_copy_key(payment, Some(transaction_id)))
     }
 

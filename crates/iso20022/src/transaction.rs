@@ -221,6 +221,11 @@ impl Transaction {
         periods.next().map_or(0, |_| routing.get_start_ms())
     }
 
+    /// Returns whether the directory has an entry or a tombstone for any of the transaction's banks.
+    pub fn has_directory_history(&self, configuration: &Configuration) -> bool {
+        self.agents.iter().any(|agents| agents.iter_history(configuration).next().is_some())
+    }
+
     /// Returns each creditor that the transaction has once one or two removed entries of its banks are restored.
     pub fn list_creditors_by_removed_entries(
         &self,

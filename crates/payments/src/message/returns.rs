@@ -120,6 +120,12 @@ impl PreparedTransaction {
                 self.wait_for_start(ledger).await?;
                 match self.select_original(ledger).await? {
                     Ok(original) => {
+                        // A copy that has passed this check before the other payment was certified can still settle.
+                        let search = self.build_search(original.debtor);
+                        let check = search.check_own_reference(ledger, original.instruction.id);
+                        if let Err(rejection) = Box::pin(check).await? {
+                            return Box::pin(self.close_refused_id(ledger, id, rejection)).await;
+                        }
                         let transfer = Transfer { creditor: original.debtor, ..transfer };
                         self.take_slot(ledger, transfer, original).await?
                     }
@@ -174,14 +180,18 @@ impl PreparedTransaction {
         Ok(false)
     }
 
+    /// Returns the search for the original among the payments of `debtor`.
+    fn build_search(&self, debtor: AccountId) -> Search<'_> {
+        let original = self.transaction.get_original().expect("a valid return has an original");
+        Search { original, debtor, counterparty: Some(debtor) }
+    }
+
     async fn select_original_of(
         &self,
         ledger: &impl Ledger,
         payment: Payment,
     ) -> Result<Result<Entry, Rejection>, Unavailable> {
-        let original = self.transaction.get_original().expect("a valid return has an original");
-        let search =
-            Search { original, debtor: payment.creditor, counterparty: Some(payment.creditor) };
+        let search = self.build_search(payment.creditor);
         let selection = confirm_read(
             ledger,
             || search.select_payment(ledger),

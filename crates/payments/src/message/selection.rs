@@ -10,7 +10,7 @@ use pelham_iso20022::{
     CREDIT_TRANSFER_TYPES, IdElement, OriginalPayment, Reason, Rejection, StatedOrigin,
     StatusQuery, camt053::Booking, format_ledger_reference,
 };
-use pelham_types::{AccountId, Outcome, Role};
+use pelham_types::{AccountId, Outcome, Role, TransferId};
 
 use crate::{
     Ledger, Unavailable,
@@ -216,6 +216,45 @@ impl Search<'_> {
                 let detail = format!(
                     "Orgnl{name} does not give the id of the payment at {location}; state OrgnlMsgNmId, and \
                      no ClrSysRef of the debtor's own"
+                );
+                return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Checks that the stated location, which has selected the payment `located_id`, is not also the own `ClrSysRef`
+    /// of another incoming payment of the debtor that the references select.
+    pub async fn check_own_reference(
+        &self,
+        ledger: &impl Ledger,
+        located_id: TransferId,
+    ) -> Selection<()> {
+        let Some(location) = self.original.location else { return Ok(Ok(())) };
+        let type_name = self.original.get_type_name();
+        let derive_id = |element| self.original.references.derive_id(element);
+        let registered = list_elements(ledger, self.debtor, type_name.as_deref()).await?;
+        let mut ids = Vec::from_iter(registered.into_iter().filter_map(derive_id));
+        if ids.is_empty() {
+            ids.extend(derive_id(IdElement::Uetr).or_else(|| derive_id(IdElement::TransactionId)));
+        }
+        for id in ids.into_iter().filter(|id| *id != located_id) {
+            let read = || find_keyed_entry(ledger, self.debtor, id);
+            let Some(other) = confirm_read(ledger, read, Option::is_none).await? else { continue };
+            let entry = other.get_entry();
+            if entry.instruction.id == located_id
+                || entry.get_role() != Role::Payment
+                || entry.instruction.creditor != ledger.get_member()
+            {
+                continue;
+            }
+            let payload = ledger.read_content(&other).await?.payload.into_result();
+            let origin =
+                StatedOrigin::parse(&ledger.get_configuration(), &payload.unwrap_or_default());
+            if origin.is_some_and(|origin| origin.location == Some(location)) {
+                let [location, other] = [location, other.get_cursor()].map(format_ledger_reference);
+                let detail = format!(
+                    "{location} is also the debtor's own ClrSysRef in the payment at {other}"
                 );
                 return Ok(Err(Rejection::new(Reason::UnknownOriginal, detail)));
             }

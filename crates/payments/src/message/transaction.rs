@@ -120,7 +120,7 @@ impl PreparedTransaction {
             }
             self.wait_for_start(ledger).await?;
         }
-        let holder = match self.depends_on_copy_key(ledger) {
+        let holder = match self.may_have_unkeyed_original(ledger) {
             true => Box::pin(self.search_original(ledger, id)).await?,
             false => TransactionIdHolder::Unrelated,
         };

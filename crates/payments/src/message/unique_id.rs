@@ -60,9 +60,10 @@ impl PreparedTransaction {
         Ok(holder.is_some_and(|x| x.get_entry().instruction.id != id).then_some(key))
     }
 
-    /// Returns whether the member's settings let a copy of the transaction share only a copy key with its original.
-    pub fn depends_on_copy_key(&self, ledger: &impl Ledger) -> bool {
-        !ledger.has_unique_transaction_id() || self.derive_type_key(ledger).is_some()
+    /// Returns whether [`Self::search_original`] can find anything.
+    pub fn may_have_unkeyed_original(&self, ledger: &impl Ledger) -> bool {
+        !ledger.has_unique_transaction_id()
+            || self.transaction.has_directory_history(&ledger.get_configuration())
     }
 
     /// Searches for an original of the transaction `id` that has none of its keys.
@@ -84,9 +85,7 @@ impl PreparedTransaction {
         ledger: &impl Ledger,
         id: TransferId,
     ) -> Result<Option<TransferId>, Unavailable> {
-        let Some(payment) = self.payment.filter(|_| self.depends_on_copy_key(ledger)) else {
-            return Ok(None);
-        };
+        let Some(payment) = self.payment else { return Ok(None) };
         let (configuration, member) = (ledger.get_configuration(), ledger.get_member());
         let (transaction, routing) =
             (&self.transaction, Routing::new(&configuration, self.checked_at_ms));

@@ -448,17 +448,40 @@ fn an_answer_to_a_reserved_return_selects_no_earlier_return() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the earlier transfer is returned")]
-fn known_issue_a_return_that_repeats_a_reservations_own_clearing_reference_selects_an_earlier_transfer()
- {
-    let fixture = Fixture::new(IdElement::Uetr);
-    let earlier = Transfer::new(CREDITOR, EUR, 12_550).with_payload(PACS008);
-    let location = format_location(&submit_transfer(&fixture, DEBTOR, earlier));
-    let payload = PACS008.replace("</PmtId>", &format!("{location}</PmtId>"));
-    reserve_payment(&fixture, DEBTOR, UETR.parse().unwrap(), payload);
+/// Returns [`PACS004`] with the `RtrId` `return_id`, and with `location` as its `OrgnlClrSysRef`.
+fn build_located_return(return_id: &str, location: &str) -> String {
     let location = location.replace("ClrSysRef", "OrgnlClrSysRef");
-    let message = PACS004.replace("</OrgnlUETR>", &format!("</OrgnlUETR>{location}"));
-    let summary = summarize_report(&fixture.submit_message(CREDITOR, &message));
-    assert_ne!(summary, "ACSC", "the earlier transfer is returned");
+    let message = replace_element(PACS004, "RtrId", &format!("<RtrId>{return_id}</RtrId>"));
+    message.replace("</OrgnlUETR>", &format!("</OrgnlUETR>{location}"))
+}
+
+#[test]
+fn a_return_that_repeats_a_payments_own_clearing_reference_selects_no_earlier_transfer() {
+    for (is_reserved, has_own_reference) in
+        [(true, true), (false, true), (true, false), (false, false)]
+    {
+        let fixture = Fixture::new(IdElement::Uetr);
+        let earlier = Transfer::new(CREDITOR, EUR, 12_550).with_payload(PACS008);
+        let location = format_location(&submit_transfer(&fixture, DEBTOR, earlier));
+        let reference = if has_own_reference { &location } else { "" };
+        let payload = PACS008.replace("</PmtId>", &format!("{reference}</PmtId>"));
+        match is_reserved {
+            true => drop(reserve_payment(&fixture, DEBTOR, UETR.parse().unwrap(), payload)),
+            false => drop(fixture.settle_message(DEBTOR, &payload)),
+        }
+        let message = build_located_return("RETURN-1", &location);
+        if !has_own_reference {
+            fixture.assert_statuses(CREDITOR, [(message, "ACSC")]);
+            continue;
+        }
+        fixture.assert_statuses(CREDITOR, [(message, "RJCT AG09")]);
+        // A copy that was sent before the later payment may be in flight.
+        let id = derive_return_id("RETURN-1");
+        let outcome =
+            fixture.access_chain(|x| x.find_entry(CREDITOR, id).map(|x| x.get_entry().outcome));
+        assert_eq!(outcome, Some(Outcome::Closed));
+        let message =
+            replace_element(&build_located_return("RETURN-2", &location), "OrgnlUETR", "");
+        fixture.assert_statuses(CREDITOR, [(message, "ACSC")]);
+    }
 }

@@ -154,38 +154,44 @@ fn a_leg_is_a_duplicate_only_of_a_payment_of_the_other_type() {
 }
 
 #[test]
-fn a_leg_that_an_equal_payment_overtakes_is_a_duplicate_only_of_the_other_type() {
+fn a_leg_that_an_equal_payment_of_the_other_type_overtakes_is_a_duplicate() {
     let other_type = build_minimal_credit(CreditType::Pacs009, IdElement::EndToEndId);
-    for (payment, expected) in
-        [(build_attempt(1), ["RJCT AB03", "RJCT ED05"]), (other_type, [CONFLICT; 2])]
-    {
-        let fixture = Fixture::with_elements([Uetr, IdElement::EndToEndId]);
-        let configuration = fixture.access_chain(|chain| chain.get_configuration());
-        let legs = [build_attempt(2), build_attempt(3)];
-        let [mut link, payment] = [&legs[..], &[payment]].map(|credits| {
-            let text = format_message(DEBTOR, &Vec::from_iter(credits.iter().map(|x| (*x).into())));
-            PreparedMessage::new(Routing::new(&configuration, START_TIME_MS), DEBTOR, &text.into())
-        });
-        link.link_transactions(MessageLink::Transactions);
-        let reports = fixture.run_session(DEBTOR, async |session| {
-            let mut pending_link = pin!(link.settle_transactions(session));
-            // The second leg's look-up starts after the first leg has selected its key.
-            poll_fn(|context| {
-                assert!(pending_link.as_mut().poll(context).is_pending());
-                match session.lookup_count.load(Ordering::Relaxed) {
-                    ..2 => Poll::Pending,
-                    _ => Poll::Ready(()),
-                }
-            })
-            .await;
-            assert_eq!(summarize_report(&payment.settle_transactions(session).await), "ACSC");
-            [pending_link.await, link.settle_transactions(session).await]
-        });
-        for report in reports {
-            assert_eq!(summarize_report(&report), expected.join(", "));
-        }
-        assert_eq!(fixture.get_net_paid_amount(), 100);
+    check_overtaken_link(other_type, [CONFLICT; 2]);
+}
+
+#[test]
+fn known_issue_a_link_fails_if_an_equal_payment_of_its_type_overtakes_a_leg() {
+    check_overtaken_link(build_attempt(1), ["RJCT AB03", "RJCT ED05"]);
+}
+
+/// Checks that a link's legs get `expected` if `payment` settles while the link is in flight.
+fn check_overtaken_link(payment: Credit, expected: [&str; 2]) {
+    let fixture = Fixture::with_elements([Uetr, IdElement::EndToEndId]);
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let legs = [build_attempt(2), build_attempt(3)];
+    let [mut link, payment] = [&legs[..], &[payment]].map(|credits| {
+        let text = format_message(DEBTOR, &Vec::from_iter(credits.iter().map(|x| (*x).into())));
+        PreparedMessage::new(Routing::new(&configuration, START_TIME_MS), DEBTOR, &text.into())
+    });
+    link.link_transactions(MessageLink::Transactions);
+    let reports = fixture.run_session(DEBTOR, async |session| {
+        let mut pending_link = pin!(link.settle_transactions(session));
+        // The second leg's look-up starts after the first leg has selected its key.
+        poll_fn(|context| {
+            assert!(pending_link.as_mut().poll(context).is_pending());
+            match session.lookup_count.load(Ordering::Relaxed) {
+                ..2 => Poll::Pending,
+                _ => Poll::Ready(()),
+            }
+        })
+        .await;
+        assert_eq!(summarize_report(&payment.settle_transactions(session).await), "ACSC");
+        [pending_link.await, link.settle_transactions(session).await]
+    });
+    for report in reports {
+        assert_eq!(summarize_report(&report), expected.join(", "));
     }
+    assert_eq!(fixture.get_net_paid_amount(), 100);
 }
 
 #[test]
@@ -469,6 +475,43 @@ fn a_regenerated_uetr_is_a_duplicate_although_the_connectors_disagree_on_the_set
     }
 }
 
+/// Returns the amount that a pacs.008 and a pacs.009 pay, in that order unless `is_reversed`, if they differ only in
+/// their `UETR`. The first has a reusable `TxId`, and the second has the setting `is_unique`.
+fn pay_as_both_types(other_element: IdElement, is_reversed: bool, is_unique: bool) -> i64 {
+    let fixture = Fixture::with_elements([Uetr, other_element]);
+    let credit_type = CreditType::Pacs009;
+    let mut credits =
+        [Credit::new(1), Credit { credit_type, uetr: Some(Uuid(2)), ..Credit::new(1) }];
+    credits.rotate_left(is_reversed.into());
+    for (credit, is_unique) in credits.into_iter().zip([false, is_unique]) {
+        fixture.access_chain(|chain| chain.options.has_unique_transaction_id = is_unique);
+        fixture.submit_message(DEBTOR, &format_message(DEBTOR, &[credit.into()]));
+    }
+    fixture.get_net_paid_amount()
+}
+
+#[test]
+fn a_copy_of_the_other_type_with_a_regenerated_uetr_is_a_duplicate() {
+    for is_reversed in [false, true] {
+        for (element, is_unique) in
+            [(TransactionId, false), (TransactionId, true), (IdElement::EndToEndId, false)]
+        {
+            let amount = pay_as_both_types(element, is_reversed, is_unique);
+            assert_eq!(
+                amount, 100,
+                "{element:?}, is_reversed {is_reversed}, is_unique {is_unique}"
+            );
+        }
+    }
+}
+
+/// The copy's `UETR` and `TxId` fill its group.
+#[test]
+#[should_panic(expected = "the copy has paid")]
+fn known_issue_a_copy_with_another_type_uetr_and_setting_pays_again() {
+    assert_eq!(pay_as_both_types(IdElement::EndToEndId, false, true), 100, "the copy has paid");
+}
+
 /// Submits `Credit::new(1)` with the `UETR` `number`, under the setting `is_unique`.
 async fn submit_copy(fixture: &Fixture, session: &impl Ledger, number: u32, is_unique: bool) {
     let request = build_submission(Credit { uetr: Some(Uuid(number)), ..Credit::new(1) });
@@ -554,16 +597,49 @@ fn a_copy_is_a_duplicate_after_its_creditor_bank_has_moved() {
     }
 }
 
-/// Under the default settings, a payment has no look-up before its submission.
 #[test]
-#[should_panic(expected = "the copy has paid")]
-fn known_issue_a_copy_under_another_setting_pays_again_after_its_creditor_bank_has_moved() {
-    let fixture = Fixture::new(Uetr);
-    for (number, member, is_unique) in [(1, CREDITOR, false), (2, AccountId(2), true)] {
+fn a_copy_under_another_setting_is_a_duplicate_after_its_creditor_bank_has_moved() {
+    for is_unique in [false, true] {
+        let fixture = Fixture::new(Uetr);
+        let build_copy = |number| Credit { uetr: Some(Uuid(number)), ..Credit::new(1) };
         fixture.access_chain(|chain| chain.options.has_unique_transaction_id = is_unique);
-        move_bank(&fixture, Some(member));
-        let copy = Credit { uetr: Some(Uuid(number)), ..Credit::new(1) };
-        fixture.submit_message(DEBTOR, &format_indirect_credit(copy));
+        move_bank(&fixture, Some(CREDITOR));
+        fixture.settle_message(DEBTOR, &format_indirect_credit(build_copy(1)));
+        fixture.access_chain(|chain| chain.options.has_unique_transaction_id = !is_unique);
+        move_bank(&fixture, Some(AccountId(2)));
+        let other_payment = Credit { transaction_id: Some(Tx(3)), ..build_copy(3) };
+        let cases = [(build_copy(2), CONFLICT), (build_copy(1), "ACSC"), (other_payment, "ACSC")];
+        fixture.assert_statuses(DEBTOR, cases.map(|(x, code)| (format_indirect_credit(x), code)));
+        assert_eq!(fixture.get_net_paid_amount(), 200, "is_unique {is_unique}");
     }
-    assert!(fixture.get_net_paid_amount() <= 100, "the copy has paid");
+}
+
+/// Each looks up the other's key before that has an entry.
+#[test]
+#[should_panic(expected = "both have paid")]
+fn known_issue_concurrent_copies_pay_twice_if_their_creditor_bank_moves_between_their_checks() {
+    let fixture = Fixture::new(Uetr);
+    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = false);
+    let [original, copy] = [(1, CREDITOR), (2, AccountId(2))].map(|(number, member)| {
+        move_bank(&fixture, Some(member));
+        let configuration = fixture.access_chain(|chain| chain.get_configuration());
+        let text = format_indirect_credit(Credit { uetr: Some(Uuid(number)), ..Credit::new(1) });
+        PreparedMessage::new(Routing::new(&configuration, START_TIME_MS), DEBTOR, &text.into())
+    });
+    fixture.run_session(DEBTOR, async |session| {
+        join(original.settle_transactions(session), copy.settle_transactions(session)).await
+    });
+    assert!(fixture.get_net_paid_amount() <= 100, "both have paid");
+}
+
+/// Its members tell the two payments apart.
+#[test]
+fn equal_payments_to_a_moved_bank_and_to_its_former_member_are_no_copies() {
+    let fixture = Fixture::new(Uetr);
+    fixture.access_chain(|chain| chain.options.has_unique_transaction_id = false);
+    move_bank(&fixture, Some(CREDITOR));
+    move_bank(&fixture, Some(AccountId(2)));
+    fixture.settle_message(DEBTOR, &format_indirect_credit(Credit::new(1)));
+    fixture.settle_transaction(DEBTOR, Credit { uetr: Some(Uuid(2)), ..Credit::new(1) });
+    assert_eq!(fixture.get_net_paid_amount(), 200);
 }
