@@ -6,6 +6,6 @@
 
 **Fix.** A reading that trails the local clock by over 100 ms is renewed in the background after 0.5 s, and serves until then, so no payment waits. A client whose clock is 0.25 to 1 s fast now reads the clocks up to twice a second while it sends timeouts or acceptances, as one with a larger error already did.
 
-**What remains.** The payments that are sent under such a reading still end up to 1 s early, including the first after an idle time. Adding the measured round trip would let a slow answer move the time ahead, which expires payments for good.
+**What remains.** The payments that are sent under such a reading still end early, if it is the [second in a row](bug-pause-shortens-timeouts.md). Adding the measured round trip would let a slow answer move the time ahead, which expires payments for good.
 
 **Test.** `reading_that_trails_the_local_clock_is_renewed_soon_and_serves_meanwhile`. The case was seen once, and has no script for real processes.

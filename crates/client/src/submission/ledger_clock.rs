@@ -41,6 +41,8 @@ pub(super) struct LedgerClock {
     validator_time: (u64, Instant),
     /// A time that an honest validator's clock had passed, and when it arrived.
     quorum_time: Option<(u64, Stopwatch)>,
+    /// Whether the result of the last read of a quorum's clocks was discarded.
+    is_reading_discarded: bool,
     /// The highest height of a verified header.
     header_height: Height,
     reporters: MemberSet,
@@ -55,6 +57,7 @@ impl LedgerClock {
             header_time,
             validator_time: header_time,
             quorum_time: None,
+            is_reading_discarded: false,
             header_height: 0,
             reporters,
             weak_quorum,
@@ -108,6 +111,20 @@ impl LedgerClock {
         let reported_ms =
             extrapolate_time(self.header_time).max(extrapolate_time(self.validator_time));
         get_unix_time_ms().max(reported_ms)
+    }
+
+    /// Records the result of a read that ended at `local_ms` after `duration`, unless its answers have probably
+    /// been delayed, as by a pause, and are too low by that time. A link may stay slow, so the next read counts.
+    fn handle_reading(&mut self, range_ms: RangeInclusive<u64>, duration: Duration, local_ms: u64) {
+        let skew_ms = local_ms.abs_diff(*range_ms.start());
+        let is_precise = skew_ms <= MAX_PRECISE_LAG_MS || range_ms.contains(&local_ms);
+        // A read that is much shorter than the skew shows a wrong local clock instead.
+        let max_duration_ms = (skew_ms / 2).clamp(MAX_PRECISE_LAG_MS, MAX_CONFIRMING_SKEW_MS);
+        let is_delayed = !is_precise && duration > Duration::from_millis(max_duration_ms);
+        self.is_reading_discarded = is_delayed && !self.is_reading_discarded;
+        if !self.is_reading_discarded {
+            self.record_quorum_time(range_ms);
+        }
     }
 
     /// Records the result of [`Reader::read_quorum_time`]. A local clock within `range_ms` is more
@@ -270,8 +287,10 @@ fn can_settle_open_payment(kind: Kind) -> bool {
 }
 
 async fn read_clocks(reader: &Reader, clock: &watch::Sender<LedgerClock>) -> Result<(), ReadError> {
+    let started_at = Stopwatch::start_now();
     let range_ms = Box::pin(reader.read_quorum_time()).await?;
-    clock.send_modify(|clock| clock.record_quorum_time(range_ms));
+    let (duration, local_ms) = (started_at.get_age(), get_unix_time_ms());
+    clock.send_modify(|clock| clock.handle_reading(range_ms, duration, local_ms));
     Ok(())
 }
 
@@ -358,6 +377,41 @@ mod tests {
             assert_eq!(clock.is_reading_due(), is_due, "{lag_ms} ms");
             assert!(clock.find_quorum_time_ms().is_some());
         }
+    }
+
+    #[test]
+    fn reading_with_delayed_answers_is_discarded_once() {
+        for (skew_ms, range_width_ms, duration_ms, is_discarded) in [
+            (-3000, 250, 3000, true),
+            (-500, 0, 500, true),
+            (20_000, 250, 3000, true),
+            (-3000, 250, 900, false),
+            (-200, 250, 400, false),
+            (5, 0, 3000, false),
+        ] {
+            let mut clock = LedgerClock::new(3);
+            let start_ms = HOUR_MS.saturating_add_signed(skew_ms);
+            let duration = Duration::from_millis(duration_ms);
+            for is_recorded in [!is_discarded, true, !is_discarded] {
+                clock.handle_reading(start_ms..=start_ms + range_width_ms, duration, HOUR_MS);
+                assert_eq!(
+                    clock.quorum_time.take().is_some(),
+                    is_recorded,
+                    "{skew_ms} {duration:?}"
+                );
+            }
+        }
+    }
+
+    /// See `journal/bug-pause-shortens-timeouts.md`.
+    #[test]
+    #[should_panic(expected = "a delayed reading was recorded")]
+    fn known_issue_second_delayed_reading_in_a_row_is_too_low() {
+        let (mut clock, start_ms) = (LedgerClock::new(3), HOUR_MS - 3000);
+        for _ in 0..2 {
+            clock.handle_reading(start_ms..=start_ms, Duration::from_secs(3), HOUR_MS);
+        }
+        assert!(clock.quorum_time.is_none(), "a delayed reading was recorded");
     }
 
     #[test]
