@@ -319,6 +319,28 @@ fn short_inbound_windows_deliver_every_needed_message() {
     }
 }
 
+/// Each trial loses a message and its repairs, and then pauses the peer for about 7 overdue intervals.
+#[test]
+fn silent_peer_gets_few_overdue_repeats() {
+    const TRIAL_COUNT: usize = 100;
+    let has_message = |packet: &Packet| packet.recipient == 2 && packet.bytes.len() > 1000;
+    let mut repeat_count = 0;
+    for _ in 0..TRIAL_COUNT {
+        let mut cluster = Cluster::start_connected(3, 1400);
+        cluster.publish(0, 1, &[1; 1000], Priority::Background);
+        for _ in 0..5 {
+            cluster.publish(0, 0, b"vote", Priority::Urgent);
+            cluster.run(20, |_, packet| !has_message(packet));
+        }
+        cluster.run(100, spare_all_but_2);
+        cluster.run(1600, |now_ms, packet| {
+            repeat_count += usize::from(has_message(packet));
+            spare_all_but_2(now_ms, packet)
+        });
+    }
+    assert!((1..2 * TRIAL_COUNT).contains(&repeat_count), "{repeat_count} overdue repeats");
+}
+
 #[test]
 fn link_is_intermittent_while_cut_offs_follow_each_other() {
     let mut cluster = Cluster::start_connected(3, 1400);
