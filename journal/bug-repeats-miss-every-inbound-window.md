@@ -10,6 +10,6 @@ The earlier remedy, a blind eighth of a lossy link's repeats, had the right idea
 
 A link that is slow and loses nothing never starts the timer, and a repair that arrives costs one wake-up. Urgent repeats keep their times, and nothing depends on a tag.
 
-**Cost.** [Rounds under rotating pauses](cluster-runs-0.8.0.md#eighth-cluster) are 20 to 30% longer on 120 machines, and about half of that may come from this change. The first guess was that the repeats use up a paused validator's short runs. Skipping them there (8c8cddd1) cured nothing, failed `paused_victims_answer_within_their_turns` with rounds of 182 ms against a limit of 170, and was undone.
+**Cost.** Rounds under rotating pauses were about 10% longer on 120 machines, until [silent peers got fewer of these repeats](bug-overdue-repeats-slow-paused-validators.md). The first guess was that the repeats use up a paused validator's short runs. Skipping them there (8c8cddd1) cured nothing, failed `paused_victims_answer_within_their_turns` with rounds of 182 ms against a limit of 170, and was undone.
 
 **Test.** `short_inbound_windows_deliver_every_needed_message` has four periods with five phases each. It failed under 5 of 5 seeds without the fix, and passed under 300 with it, as did `repeats_do_not_keep_a_link_congested`. The bug was shown only in the mesh's model, and not on real processes.
