@@ -252,4 +252,15 @@ mod tests {
         assert_eq!(add_share(honest), Ok(()));
         assert!(keys.holds_pending_share(&first.get_share_key()));
     }
+
+    /// See `journal/bug-lost-plan-blocks-committee-changes.md`.
+    #[test]
+    #[should_panic(expected = "ReplacedPlan")]
+    fn known_issue_plan_that_a_network_restart_has_revoked_blocks_lower_plans() {
+        let (rng, coordinator) = (&mut rand::rng(), PublicKey([1; 32]));
+        let mut keys = StoredKeys::new(ValidatorIndex(0), IdentityKeys::generate(rng));
+        keys.add_pending_share(750, coordinator, SecretShare::generate(rng)).unwrap();
+        // A restart from backups continues at height 350, and leaves the key file unchanged.
+        keys.add_pending_share(380, coordinator, SecretShare::generate(rng)).unwrap();
+    }
 }
