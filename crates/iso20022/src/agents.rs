@@ -3,6 +3,7 @@
 //! Only direct children of the transaction count, so the parties of a cover payment's underlying
 //! transfer are never used.
 
+mod creditors;
 mod debtors;
 
 use std::{collections::BTreeSet, fmt, ops::RangeInclusive};
@@ -12,7 +13,7 @@ use pelham_types::{
     input::{find_member_by_bic, find_member_by_clearing_id},
 };
 
-pub use self::debtors::Debtors;
+pub use self::{creditors::list_settling_members, debtors::Debtors};
 use crate::{
     Reason, Rejection,
     document::{find_text, has_text},
@@ -157,6 +158,8 @@ pub(crate) struct Agents {
     debtor: Option<Institution>,
     /// Each `Dbtr`, `DbtrAgt` and `PrvsInstgAgt` that is a bank, on whose behalf the senders pay.
     previous_agents: Vec<Institution>,
+    /// The banks after an `InstdAgt`, which do not decide the creditor.
+    later_agents: Vec<Institution>,
 }
 
 impl Agents {
@@ -261,6 +264,9 @@ impl Agents {
             self.chain = Institution::parse_all(parent, ["Dbtr", "DbtrAgt"]);
             self.debtor_count = self.chain.len();
             self.chain.extend(intermediaries.into_iter().flatten().chain(creditors));
+        } else {
+            self.later_agents = creditors;
+            self.later_agents.extend(intermediaries.into_iter().flatten());
         }
         Ok(self)
     }

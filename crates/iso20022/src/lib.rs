@@ -38,7 +38,7 @@ mod transaction;
 mod tree;
 mod writer;
 
-pub use agents::{Debtors, Routing};
+pub use agents::{Debtors, Routing, list_settling_members};
 pub use answer::Answer;
 pub use bank_references::{BankReferences, format_return_reference, parse_return_reference};
 pub use document::MAX_MESSAGE_BYTES;

@@ -147,7 +147,7 @@ impl<'a> Routing<'a> {
             .then_some(entry)
     }
 
-    fn find_account(self, identifier: &str) -> Option<AccountId> {
+    pub(crate) fn find_account(self, identifier: &str) -> Option<AccountId> {
         find_member_by_clearing_id(self.configuration, identifier)
             .or_else(|| find_member_by_bic(self.configuration, identifier))
     }

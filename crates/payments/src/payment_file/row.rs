@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelham_client::Transfer;
-use pelham_iso20022::{Parties, Payment, Routing};
+use pelham_iso20022::{Parties, Payment, Routing, list_settling_members};
 use pelham_types::{
-    AccountId, TransferId,
+    AccountId, Configuration, TransferId,
     input::{Notation, parse_deadline, parse_transfer_id},
 };
 
@@ -17,7 +17,7 @@ use super::{
     table::Row,
 };
 use crate::{
-    Ledger,
+    Ledger, Unavailable,
     settlement::{build_transfer, check_attachment},
 };
 
@@ -69,6 +69,24 @@ impl CheckedRow {
         (self.has_indirect_creditor || !routing.configuration.directory.is_empty())
             && !Parties::parse(routing, signer, debtor.as_deref(), creditor)
                 .is_ok_and(|parties| parties.creditor == self.payment.creditor)
+    }
+
+    /// Returns a key of the row that is in use under another member of its creditor bank. A key covers the member.
+    pub(super) async fn find_key_of_former_creditor(
+        &self,
+        ledger: &impl Ledger,
+        configuration: &Configuration,
+    ) -> Result<Option<TransferId>, Unavailable> {
+        let mut creditors = list_settling_members(configuration, &self.names.1);
+        creditors.remove(&self.payment.creditor);
+        for creditor in creditors {
+            for key in derive_keys(&self.reference, &Payment { creditor, ..self.payment }) {
+                if ledger.has_entry(key).await? {
+                    return Ok(Some(key));
+                }
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn to_transfer(&self) -> Transfer {

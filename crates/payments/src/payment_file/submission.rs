@@ -5,7 +5,7 @@ use std::{
     io::{self, Write},
 };
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, future::join_all, stream};
 use pelham_client::{PendingTransfer, TransferResult};
 use pelham_iso20022::format_time;
 use pelham_types::{Outcome, Role};
@@ -111,15 +111,25 @@ async fn start_rows(
     window: &mut VecDeque<Option<PendingTransfer>>,
 ) -> bool {
     let (mut is_sending, configuration) = (true, submission.get_configuration());
-    for row in rows {
+    let lookups =
+        rows.iter().map(|row| row.find_key_of_former_creditor(submission, &configuration));
+    let used_keys = match configuration.directory.is_empty() {
+        true => vec![Ok(None); rows.len()],
+        false => join_all(Vec::from_iter(lookups)).await,
+    };
+    for (row, used_key) in rows.iter().zip(used_keys) {
         if row.refusal.is_some() {
             window.push_back(None);
             continue;
         }
         // A long file can outlast the business day for which it was checked.
         let routing = get_routing(submission.get_client(), &configuration);
-        is_sending &= !row.has_moved(routing, submission.get_member());
-        let transfer = submission.get_terms().apply_to(row.to_transfer());
+        is_sending &= used_key.is_ok() && !row.has_moved(routing, submission.get_member());
+        let mut transfer = submission.get_terms().apply_to(row.to_transfer());
+        if let Ok(Some(key)) = used_key {
+            // The ledger then skips the row, like any other copy.
+            transfer.keys = vec![key];
+        }
         let pending = if is_sending { submission.start_transfer(transfer).await } else { None };
         is_sending = pending.is_some();
         if is_sending {

@@ -1,4 +1,4 @@
-//! Input that was checked on an earlier business date does not pay a bank's former member.
+//! Input that was checked on an earlier business date does not pay a bank's former member, and a move lets no row pay again.
 
 use pelham_client::{Client, ClientOptions, get_unix_time_ms};
 use pelham_config::ClientConfig;
@@ -11,7 +11,11 @@ use pelham_payments::{
 use pelham_types::AccountId;
 
 use super::*;
-use crate::{examples::build_message, files::write_files, support::TIMEOUT};
+use crate::{
+    examples::build_message,
+    files::{read_file, select_columns, write_files},
+    support::TIMEOUT,
+};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -56,4 +60,29 @@ fn input_of_an_earlier_date_is_sent_only_if_its_banks_have_not_moved() {
         }
     });
     wait_for_position(&cluster, 0, ["999873.50", "0.00"]);
+}
+
+#[test]
+fn a_row_with_a_rewritten_id_is_a_conflict_after_its_creditor_bank_has_moved() {
+    let cluster = TestCluster::start();
+    let change_directory = |rows: &str, options: &str| {
+        write_files(&cluster, &[("directory.csv", &format!("identifier,name,member\n{rows}"))]);
+        let command = format!("directory change --add directory.csv {options}");
+        cluster.run_as(OPERATOR, command.trim()).expect_exit(0);
+    };
+    let submit_rows = |[first, second]: [&str; 2], exit_code| {
+        let rows = format!(
+            "id,creditor,amount,currency\n{first},MOVEZZ00,1.00,EUR\n{second},BKABZZ00LON,2.00,EUR\n"
+        );
+        write_files(&cluster, &[("a.csv", &rows)]);
+        cluster.run_as(0, "submit a.csv --intact-ids").expect_exit(exit_code);
+        select_columns(&read_file(&cluster, "a.outcomes.csv"), "outcome")
+    };
+    change_directory("MOVEZZ00,Moved,1\n", "");
+    assert_eq!(submit_rows(["0042", "INV-1"], 0), ["settled"; 2]);
+    change_directory("MOVEZZ00,Moved,2\nBKABZZ00LON,Branch,2\n", "--remove MOVEZZ00");
+    assert_eq!(submit_rows(["42", "inv-1"], 1), ["conflict"; 2]);
+    assert_eq!(submit_rows(["0042", "INV-1"], 0), ["settled"; 2]);
+    assert_eq!(submit_rows(["43", "INV-2"], 0), ["settled"; 2]);
+    wait_for_position(&cluster, 0, ["999994.00", "0.00"]);
 }
