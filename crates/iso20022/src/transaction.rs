@@ -224,6 +224,7 @@ impl Transaction {
     /// Returns whether the directory has an entry or a tombstone for any of the transaction's banks.
     pub fn has_directory_history(&self, configuration: &Configuration) -> bool {
         self.agents.iter().any(|agents| agents.iter_history(configuration).next().is_some())
+            || !self.list_creditor_members(configuration).is_empty()
     }
 
     /// Returns each creditor that the transaction has once one or two removed entries of its banks are restored.

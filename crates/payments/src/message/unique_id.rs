@@ -5,7 +5,7 @@
 
 use pelham_client::{CertifiedEntry, Transfer};
 use pelham_iso20022::{IdElement, Payment, Routing};
-use pelham_types::{Role, TransferId};
+use pelham_types::{AccountId, Role, TransferId};
 
 use super::transaction::PreparedTransaction;
 use crate::{
@@ -92,6 +92,7 @@ impl PreparedTransaction {
         let mut creditors = transaction.list_creditors_by_removed_entries(routing, member);
         creditors
             .extend(transaction.list_routed_payments(routing, member).iter().map(|x| x.creditor));
+        creditors.extend(transaction.list_creditor_members(&configuration));
         creditors.remove(&payment.creditor);
         let (elements, is_unique) =
             (ledger.get_known_elements(), ledger.has_unique_transaction_id());
@@ -105,6 +106,7 @@ impl PreparedTransaction {
                     && holder.get_entry().instruction.id != id
                     && (Some(key) != type_key
                         || !transaction.shares_element(holder.get_entry(), elements))
+                    && may_pay_same_bank(ledger, routing, &holder, payment.creditor).await?
                 {
                     return Ok(Some(key));
                 }
@@ -156,4 +158,20 @@ impl PreparedTransaction {
             _ => TransactionIdHolder::Unrelated,
         })
     }
+}
+
+/// Returns whether the payment `holder` may be to a bank that also leads to `creditor`. Otherwise it has paid another
+/// bank of the same member. Without its payload, that cannot be told.
+async fn may_pay_same_bank(
+    ledger: &impl Ledger,
+    routing: Routing<'_>,
+    holder: &CertifiedEntry,
+    creditor: AccountId,
+) -> Result<bool, Unavailable> {
+    let Content::Transaction(stored) = legacy::fetch_content(ledger, holder).await? else {
+        return Ok(true);
+    };
+    let payment = stored.resolve_payment(routing, ledger.get_member());
+    Ok(payment.is_ok_and(|payment| payment.creditor == creditor)
+        || stored.list_creditor_members(routing.configuration).contains(&creditor))
 }

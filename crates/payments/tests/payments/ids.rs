@@ -2,6 +2,7 @@
 //! settles.
 
 mod copies;
+mod moves;
 
 use pelham_types::{
     IdElement::{self, EndToEndId, TransactionId, Uetr},
