@@ -8,7 +8,7 @@
 
 **Fix.** A row first looks up the keys that it would have under each other member of its creditor bank. If one is in use, the row is sent with that key, and so is an ordinary copy.
 
-**Cost.** One look-up for each other member, or two for an id such as `1.250`, only for a bank that has moved or a branch with an entry. The look-ups of 1,000 rows are concurrent.
+**Cost.** One look-up for each other member, or two for an id such as `1.250`, only for a bank that has moved or a branch with an entry. The look-ups of 1,000 rows are concurrent. In a debug build, 50,000 rows took 2.2 to 2.5 s to a bank that had moved, and 1.3 to 2.1 s to another.
 
 **What stays open.** As for a message, the copy pays if its original is still in flight, or if the move has left no tombstone. The row's bank is not compared, so `42` to a bank that has moved also conflicts with an equal `0042` to its former member.
 
