@@ -300,6 +300,44 @@ fn damaged_copies_give_no_wrong_answer_and_are_made_again() {
     assert!(!fixture.process.validator.store.damage.has_heights());
 }
 
+/// No scan reads the copies, so only the read that needs one can find its damage.
+#[test]
+fn damage_anywhere_in_the_copies_changes_no_answer() {
+    const POSITION_COUNT: usize = 3;
+    let mut fixture = Fixture::new();
+    fixture.execute_to(1500, true);
+    fixture.process.move_segments().unwrap();
+    fixture.restart(None);
+    let intact_disk = fixture.disk.take_snapshot();
+    let damage_contents: [fn(&mut Vec<u8>, usize); 4] = [
+        |bytes, offset| bytes[offset] ^= 1,
+        |bytes, offset| bytes[offset..].fill(0),
+        |bytes, offset| bytes.truncate(offset),
+        |bytes, offset| bytes.copy_within(offset.., 0),
+    ];
+    for index in 0..POSITION_COUNT * damage_contents.len() {
+        fixture.disk.restore_snapshot(&intact_disk);
+        fixture.restart(None);
+        for name in fixture.list_retained_files() {
+            let file = fixture.disk.open_file(&name, pelham_storage::Access::Buffered).unwrap();
+            let mut bytes = vec![0; file.get_length().unwrap() as usize];
+            file.read_exact_at(&mut bytes, 0).unwrap();
+            let offset = bytes.len() * (index / damage_contents.len()) / POSITION_COUNT;
+            damage_contents[index % damage_contents.len()](&mut bytes, offset);
+            file.set_length(bytes.len() as u64).unwrap();
+            file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()).unwrap();
+        }
+        // The running process has read the directories, and the next one reads them again.
+        for is_restarted in [false, true] {
+            if is_restarted {
+                fixture.restart(None);
+            }
+            let mut heights = iter_opening_heights().take_while(|height| *height <= 1500);
+            assert!(heights.all(|height| fixture.can_read_payments(height)), "case {index}");
+        }
+    }
+}
+
 /// The payment has ended before its first entry moves, and its completion is still local.
 #[test]
 #[should_panic(expected = "a stream behind the completion needs the archive")]
