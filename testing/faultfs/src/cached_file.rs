@@ -1,7 +1,10 @@
-//! A file whose unsynced changes exist only in process memory.
+//! A file whose unsynced changes end with the process.
 
-use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use pelham_storage::{File, PAGE_BYTES};
@@ -9,9 +12,21 @@ use rand::Rng;
 
 use crate::faults::Faults;
 
+/// A file on a real disk spills its unsynced writes beyond this size. They stand for the kernel's page
+/// cache, so they must not count as the memory of the process.
+const MAX_RESIDENT_BYTES: usize = 1 << 20;
+
 #[derive(Debug)]
 enum Change {
-    Write { offset: u64, bytes: Vec<u8> },
+    Write {
+        offset: u64,
+        bytes: Vec<u8>,
+    },
+    /// A write whose bytes are at `range` of an unnamed file too. Only later changes can replace them there.
+    SpilledWrite {
+        range: Range<u64>,
+        spill_file: Arc<fs::File>,
+    },
     SetLength(u64),
 }
 
@@ -46,12 +61,17 @@ impl Change {
     fn apply_to_file(&self, file: &dyn File) -> io::Result<()> {
         match self {
             Self::Write { offset, bytes } => file.write_all_at(bytes, *offset),
+            Self::SpilledWrite { range, spill_file } => {
+                let mut bytes = vec![0; (range.end - range.start) as usize];
+                spill_file.read_exact_at(&mut bytes, range.start)?;
+                file.write_all_at(&bytes, range.start)
+            }
             Self::SetLength(length) => file.set_length(*length),
         }
     }
 
     /// Applies the change to `buffer`, which holds the file's bytes from `start`.
-    fn apply_to_buffer(&self, buffer: &mut [u8], start: u64) {
+    fn apply_to_buffer(&self, buffer: &mut [u8], start: u64) -> io::Result<()> {
         let end = start + buffer.len() as u64;
         let get_index = |offset: u64| (offset.clamp(start, end) - start) as usize;
         match self {
@@ -61,8 +81,13 @@ impl Change {
                 let skipped_bytes = (start.saturating_sub(*offset) as usize).min(bytes.len());
                 target.copy_from_slice(&bytes[skipped_bytes..][..target.len()]);
             }
+            Self::SpilledWrite { range, spill_file } => {
+                let target = &mut buffer[get_index(range.start)..get_index(range.end)];
+                spill_file.read_exact_at(target, range.start.max(start))?;
+            }
             Self::SetLength(length) => buffer[get_index(*length)..].fill(0),
         }
+        Ok(())
     }
 
     /// Applies none, all, a prefix or a random subset of the sectors of the change.
@@ -87,6 +112,33 @@ impl State {
     fn get_durable_file(&self) -> io::Result<Arc<dyn File>> {
         let error = || io::Error::other("the file handle was opened before a power loss");
         self.durable_file.clone().ok_or_else(error)
+    }
+
+    /// Returns the change that writes `bytes`. All spilled `changes` share one file in `spill_directory`.
+    fn build_write(
+        &self,
+        bytes: &[u8],
+        offset: u64,
+        spill_directory: Option<&Path>,
+    ) -> io::Result<Change> {
+        let (mut resident_bytes, mut shared_file) = (bytes.len(), None);
+        for (change, _) in self.changes.iter().filter(|_| spill_directory.is_some()) {
+            match change {
+                Change::Write { bytes, .. } => resident_bytes += bytes.len(),
+                Change::SpilledWrite { spill_file, .. } => shared_file = Some(spill_file),
+                Change::SetLength(_) => {}
+            }
+        }
+        let Some(directory) = spill_directory.filter(|_| resident_bytes > MAX_RESIDENT_BYTES)
+        else {
+            return Ok(Change::Write { offset, bytes: bytes.to_vec() });
+        };
+        let spill_file = match shared_file {
+            Some(file) => file.clone(),
+            None => Arc::new(tempfile::tempfile_in(directory)?),
+        };
+        spill_file.write_all_at(bytes, offset)?;
+        Ok(Change::SpilledWrite { range: offset..offset + bytes.len() as u64, spill_file })
     }
 
     fn update_length(&mut self, length: u64, faults: &mut Faults) {
@@ -141,8 +193,7 @@ impl File for CachedFile {
             file.read_exact_at(&mut buffer[..durable_bytes], offset)?;
         }
         buffer[durable_bytes..].fill(0);
-        state.changes.iter().for_each(|(change, _)| change.apply_to_buffer(buffer, offset));
-        Ok(())
+        state.changes.iter().try_for_each(|(change, _)| change.apply_to_buffer(buffer, offset))
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -163,6 +214,7 @@ impl File for CachedFile {
             let length = state.length.max(end);
             state.update_length(length, &mut faults);
             faults.written_bytes += bytes.len() as u64;
+            let spill_directory = faults.spill_directory.clone();
             drop(faults);
             // Any write may survive a power loss. Those to an unlinked file do, which keeps reads fast.
             if !state.has_name && state.changes.is_empty() {
@@ -174,9 +226,11 @@ impl File for CachedFile {
                 Change::Write { offset: start, bytes } => {
                     *start < offset || start + bytes.len() as u64 > end
                 }
+                Change::SpilledWrite { range, .. } => range.start < offset || range.end > end,
                 Change::SetLength(_) => true,
             });
-            state.changes.push((Change::Write { offset, bytes: bytes.to_vec() }, Status::Dirty));
+            let change = state.build_write(bytes, offset, spill_directory.as_deref())?;
+            state.changes.push((change, Status::Dirty));
         }
         if is_complete { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }

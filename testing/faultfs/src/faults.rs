@@ -1,6 +1,7 @@
 //! The fault settings and counters that a file system shares with its files.
 
 use std::io;
+use std::path::PathBuf;
 
 use crate::memory_disk::EIO;
 
@@ -17,6 +18,8 @@ pub(crate) struct Faults {
     pub is_sync_ignored: bool,
     /// The number of syncs of files that still succeed.
     pub remaining_file_syncs: Option<u64>,
+    /// The real directory of the spill files. Without it, all unsynced writes stay in memory.
+    pub spill_directory: Option<PathBuf>,
 }
 
 impl Faults {

@@ -32,8 +32,8 @@ struct Directory {
     created_count: u64,
 }
 
-/// A file system that keeps unsynced changes in process memory, so that `kill -9` has the effect
-/// of power loss.
+/// A file system that keeps unsynced changes in process memory or in unnamed files, so that `kill -9`
+/// has the effect of power loss.
 #[derive(Debug)]
 pub struct VolatileFileSystem {
     disk: Arc<dyn FileSystem>,
@@ -47,6 +47,7 @@ impl VolatileFileSystem {
     pub fn open(path: impl AsRef<Path>, capacity_bytes: Option<u64>) -> Result<Self, StorageError> {
         let file_system = Self::new(Arc::new(DiskFileSystem::open(&path)?));
         file_system.faults.lock().capacity_bytes = capacity_bytes;
+        file_system.faults.lock().spill_directory = Some(path.as_ref().into());
         let file = path.as_ref().display().to_string();
         file_system.load_directory().map_err(|cause| StorageError::Io { file, cause })?;
         Ok(file_system)
