@@ -19,3 +19,4 @@ an archive that is added after a disk replacement, and a new validator. Both als
 **Test.** `stale_copy_of_an_earlier_disks_archive_is_an_outage_and_no_loss` fails with the attempt. `replaced_disk_moves_no_segment_to_an_empty_mount_point` covers the fix.
 `known_issue_first_move_of_a_new_validator_accepts_an_empty_mount_point` and
 `known_issue_archive_is_refused_after_a_late_mount` show the rest.
+The first of those had no `MountCheck`, so a working archive made it fail too. It now has the check of a production validator, and an empty directory on a third file system, which still receives segments.

@@ -173,6 +173,7 @@ impl ChunkImporter {
                 return result.map(|_| true);
             }
         }
+        self.store.archive.set_first_unsearched_height(Some(self.last_height + 1));
         // This frees the cached blocks.
         (self.reader, self.steps) = (Arc::new(self.reader.create_isolated_reader()), None);
         Ok(false)

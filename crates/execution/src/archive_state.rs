@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use pelham_types::Height;
+
 /// The archive's lost segments, its reachability and its backlog.
 #[derive(Default)]
 pub struct ArchiveState {
@@ -9,6 +11,8 @@ pub struct ArchiveState {
     has_backlog: AtomicBool,
     is_freeing_space: AtomicBool,
     is_unreachable: AtomicBool,
+    /// 0 stands for `None`.
+    first_unsearched_height: AtomicU64,
 }
 
 impl ArchiveState {
@@ -30,6 +34,17 @@ impl ArchiveState {
     /// Sets the result of [`Self::is_unreachable`].
     pub fn set_unreachable(&self, is_unreachable: bool) {
         self.is_unreachable.store(is_unreachable, Ordering::Relaxed);
+    }
+
+    /// Returns the height from which an import may still find the chunks of an earlier disk, or `None`
+    /// if no import can run.
+    pub fn get_first_unsearched_height(&self) -> Option<Height> {
+        Some(self.first_unsearched_height.load(Ordering::Relaxed)).filter(|height| *height > 0)
+    }
+
+    /// Sets the result of [`Self::get_first_unsearched_height`].
+    pub fn set_first_unsearched_height(&self, height: Option<Height>) {
+        self.first_unsearched_height.store(height.unwrap_or(0), Ordering::Relaxed);
     }
 
     /// Returns whether sealed segments keep the data directory near its limit. Whatever restores a

@@ -20,12 +20,15 @@ pub struct LostHeights {
 
 impl Store {
     /// Returns the heights whose blocks or chunks were lost with a disk or a file, and are not yet restored.
-    /// The ranges ascend, and include `other_heights`.
+    /// The ranges ascend, and include `other_heights`. Chunks that an import may still find are not lost.
     pub fn list_unrestored_heights(&self, other_heights: &BTreeSet<Height>) -> Vec<Range<Height>> {
         let mut heights = self.repair.list_queued_heights(self.get_snapshot_height());
         heights.insert_range(self.get_missing_heights());
-        heights.extend(self.damage.report.lock().missing.iter().cloned());
         heights.extend(other_heights.iter().map(|height| *height..height + 1));
+        if let Some(height) = self.archive.get_first_unsearched_height() {
+            heights.remove_range(height..Height::MAX);
+        }
+        heights.extend(self.damage.report.lock().missing.iter().cloned());
         heights.iter().cloned().collect()
     }
 }

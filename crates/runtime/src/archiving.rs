@@ -2,6 +2,7 @@
 
 use std::{
     fs::File,
+    ops::Range,
     path::Path,
     sync::{
         Arc,
@@ -20,7 +21,7 @@ use pelham_config::ValidatorConfig;
 use pelham_execution::{Store, StoreError, read_sealed_counts};
 use pelham_storage::{FileSystem, StorageError};
 use pelham_sync::SyncService;
-use pelham_types::{Network, ValidatorIndex};
+use pelham_types::{Height, Network, ValidatorIndex};
 use serde::Serialize;
 
 use crate::{
@@ -36,6 +37,8 @@ const FAST_DISK_BYTES_PER_SECOND: u64 = 200 << 20;
 /// backlog, for which the import after a lost disk waits. See `journal/start-time.md`.
 const MAX_UPLOAD_COUNT: u32 = 4;
 const IMPORT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// After this long without a backfilled height, clients learn that the missing heights are lost.
+const BACKFILL_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_STEP_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_LOW_SPACE_STEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -418,6 +421,32 @@ pub(crate) fn wait_for_archiver(store: &Store) {
     }
 }
 
+/// Tells a backfill that will end, and thus start an import, from one that lacks a block.
+struct BackfillProgress {
+    missing_heights: Range<Height>,
+    changed_at: Instant,
+}
+
+impl BackfillProgress {
+    fn new(now: Instant) -> Self {
+        Self { missing_heights: 0..0, changed_at: now }
+    }
+
+    /// Returns whether `missing_heights` have stayed the same for [`BACKFILL_STALL_TIMEOUT`]. An outage of
+    /// the archive restarts that timeout, because the peers may share the archive.
+    fn detect_stall(
+        &mut self,
+        now: Instant,
+        missing_heights: &Range<Height>,
+        has_outage: bool,
+    ) -> bool {
+        if has_outage || *missing_heights != self.missing_heights {
+            (self.missing_heights, self.changed_at) = (missing_heights.clone(), now);
+        }
+        now >= self.changed_at + BACKFILL_STALL_TIMEOUT
+    }
+}
+
 /// Imports the chunks of the backfilled heights, and then of those whose payloads the peers cannot
 /// provide, as after a network restart. Returns only once a write has failed. Chunk repair does not
 /// wait for it.
@@ -425,8 +454,17 @@ pub(crate) fn import_archived_chunks(
     file_system: &Arc<ArchivedFileSystem>,
     store: &Arc<Store>,
     sync: &SyncService,
+    report: &Mutex<StorageReport>,
 ) {
-    while !store.get_missing_heights().is_empty() {
+    let mut backfill = BackfillProgress::new(Instant::now());
+    loop {
+        let (heights, has_outage) =
+            (store.get_missing_heights(), report.lock().archive_error.is_some());
+        let is_stalled = backfill.detect_stall(Instant::now(), &heights, has_outage);
+        store.archive.set_first_unsearched_height((!is_stalled).then_some(1));
+        if heights.is_empty() {
+            break;
+        }
         thread::sleep(MIN_STEP_INTERVAL);
     }
     let mut last_height = store.get_snapshot_height();
@@ -490,6 +528,41 @@ mod tests {
         assert_eq!(describe_damage(&store), None);
         store.archive.set_lost_segment_count(2);
         assert_eq!(describe_damage(&store), Some(describe_loss(2)));
+    }
+
+    #[test]
+    fn backfill_is_stalled_only_after_its_timeout_without_progress_or_outage() {
+        let start = Instant::now();
+        let mut backfill = BackfillProgress::new(start);
+        for (time_s, missing_heights, has_outage, expected) in [
+            (0, 1..9, false, false),
+            (29, 1..9, false, false),
+            (30, 1..9, false, true),
+            (31, 5..9, false, false),
+            (70, 5..9, true, false),
+            (99, 5..9, false, false),
+            (100, 5..9, false, true),
+            (101, 9..9, false, false),
+        ] {
+            let now = start + Duration::from_secs(time_s);
+            assert_eq!(
+                backfill.detect_stall(now, &missing_heights, has_outage),
+                expected,
+                "time_s {time_s}"
+            );
+        }
+    }
+
+    /// The backfill cannot tell a peer whose own archive fails from one that has lost the block. See
+    /// `journal/bug-lost-before-import.md`.
+    #[test]
+    #[should_panic(expected = "a peer's outage makes the missing heights count as lost")]
+    fn known_issue_long_outage_of_the_only_source_of_a_backfill_counts_as_a_loss() {
+        let start = Instant::now();
+        let mut backfill = BackfillProgress::new(start);
+        let is_stalled = [start, start + 2 * BACKFILL_STALL_TIMEOUT]
+            .map(|now| backfill.detect_stall(now, &(1..9), false));
+        assert!(!is_stalled[1], "a peer's outage makes the missing heights count as lost");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pelham_archive::{
-    ChunkImporter,
+    ChunkImporter, MountCheck, RemoteBackend,
     testing::{ArchiveFault, MemoryBackend},
 };
 use pelham_execution::{
@@ -76,6 +76,26 @@ fn archived_chunks_are_restored_across_power_losses_and_an_outage() {
     }
     let chunkless = list_chunkless_heights(&Process::open(&disk, backend).unwrap());
     assert!(chunkless[0] > LAST_HEIGHT - 100, "{chunkless:?}");
+}
+
+#[test]
+fn height_is_reported_as_lost_only_after_an_import_has_covered_it() {
+    let (disk, backend) = replace_disk();
+    let process = Process::open(&disk, backend.clone()).unwrap();
+    let (store, unrecoverable) = (&process.validator.store, [LAST_HEIGHT, LAST_HEIGHT + 5].into());
+    let list_lost_heights = || store.list_unrestored_heights(&unrecoverable);
+    assert_eq!(list_lost_heights(), [1..LAST_HEIGHT + 1, LAST_HEIGHT + 5..LAST_HEIGHT + 6]);
+
+    store.archive.set_first_unsearched_height(Some(1));
+    *backend.fault.lock() = Some(ArchiveFault::Outage);
+    assert_unavailable(import_chunks(&process));
+    assert_eq!(list_lost_heights(), []);
+
+    *backend.fault.lock() = None;
+    import_chunks(&process).unwrap();
+    let (lost_heights, chunkless) = (list_lost_heights(), list_chunkless_heights(&process));
+    assert!(chunkless.iter().all(|height| lost_heights.iter().any(|x| x.contains(height))));
+    assert_eq!(lost_heights.last().unwrap().end, LAST_HEIGHT + 1);
 }
 
 #[test]
@@ -237,11 +257,22 @@ fn partial_copy_that_lists_an_own_generation_is_an_outage_and_no_loss() {
     assert!(!process.validator.store.has_unrestored_data());
 }
 
-/// See `journal/first-move-to-empty-mount-point.md`.
+/// The mount point is on a third file system, for which `/dev/shm` stands in. See
+/// `journal/first-move-to-empty-mount-point.md`.
 #[test]
 #[should_panic(expected = "segments have moved to the mount point")]
 fn known_issue_first_move_of_a_new_validator_accepts_an_empty_mount_point() {
-    let archived_bytes = create_archived_ledger(200).2.file_system.get_archived_bytes();
+    let key_directory = tempfile::tempdir().unwrap();
+    let mount_point = tempfile::tempdir_in("/dev/shm").unwrap();
+    let url = format!("file://{}", mount_point.path().display());
+    let backend = Arc::new(RemoteBackend::open(&url, []).unwrap());
+    let mut process = Process::open(&MemoryFileSystem::new(1), backend).unwrap();
+    let check = MountCheck::new(&url, "/".as_ref()).unwrap();
+    let check = check.with_record_beside(&key_directory.path().join("key"));
+    process.archiver = process.archiver.with_mount_check(Some(check));
+    process.execute_to(200).unwrap();
+    _ = process.move_segments();
+    let archived_bytes = process.file_system.get_archived_bytes();
     assert_eq!(archived_bytes, 0, "segments have moved to the mount point");
 }
 
