@@ -529,3 +529,11 @@ fn known_issue_an_intact_id_that_was_rewritten_as_a_date_has_another_key() {
     let rows = check_bytes(format!("{HEADER}JAN-2027,1,5,EUR\nJan-27,1,5,EUR\n"), true).unwrap();
     assert_ne!(rows[0].to_transfer().keys, rows[1].to_transfer().keys);
 }
+
+/// The whole file is refused for its unquoted comma, but its prefix is a valid row with a trailing delimiter.
+#[test]
+fn known_issue_a_file_that_ends_at_the_comma_of_an_unquoted_amount_pays_a_part() {
+    let prefix = "id,creditor,currency,amount\nA-1,1,EUR,1,";
+    assert!(get_error(format!("{prefix}250.50\n")).contains("double quotes"));
+    assert_eq!(list_payments(prefix)[0].amount, 100);
+}
