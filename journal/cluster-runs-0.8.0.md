@@ -162,3 +162,17 @@ But only d62e5c3a had been built with the release profile. We had built the late
 ## Tenth cluster
 
 **Question.** What is left of both regressions when every program has the release profile? Does b26481e1, which sends fewer overdue repeats to silent peers, remove the rest under pauses?
+
+The three programs ran in turn. No run was void, and no check found a wrong answer.
+
+| case | d62e5c3a | 741b92e2 | with fewer overdue repeats |
+| --- | --- | --- | --- |
+| pauses, round ms | 141; 126; 127 | 162; 137; 135 | 137; 119; 127 |
+| pauses, p99 ms | 1,106; 926; 2,408 | 1,909; 1,028; 1,155 | 1,663; 971; 913 |
+| pacs.008, p99 ms | 1,417; 1,581; 2,703 | 8,716; 7,963; 8,585 | 5,046; 3,260; 2,441 |
+
+**Answer.** Under pauses the mesh cost about 10%, and the change removes that. The build had caused the rest. Through pacs.008 the regression is real, and the mesh was the larger part of it, which we had not suspected. What remains is in the largest bank's upload, whose machine has 7% idle time.
+
+## Eleventh cluster
+
+**Question.** The router counts each of a payment's keys as 1 KB, so the third entry spreads the largest bank's bundles over 30 primaries. Does routing without the keys' weight, over 15 or 22 primaries, restore pacs.008?
