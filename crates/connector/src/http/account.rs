@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Request, State},
     http::StatusCode,
 };
@@ -22,6 +22,7 @@ use super::{
     Service,
     error::ApiError,
     extract::{MemberName, Query, parse_json},
+    pauses::EarliestArrival,
     reads::resolve_member,
 };
 
@@ -76,9 +77,10 @@ pub(super) async fn get_account(
 )]
 pub(super) async fn set_control(
     State(service): State<Arc<Service>>,
+    Extension(EarliestArrival(arrived_at)): Extension<EarliestArrival>,
     request: Request,
 ) -> Result<Json<AccountView>, ApiError> {
-    let arrival = service.pauses.get_earliest_arrival()..=Instant::now();
+    let arrival = arrived_at..=Instant::now();
     let (body, _permit) = service.admission.read_body(request).await?;
     let request: ControlRequest = parse_json(&body).map_err(ApiError::from_invalid_request)?;
     let member = require_account(service.client.get_member())?;

@@ -230,6 +230,11 @@ mod tests {
                 BacklogState { queued_cost, unit_time, refusal_credit, ..Default::default() };
             Self { state: state.into(), ..Self::default() }
         }
+
+        /// Empties the queue, and resumes all sockets.
+        pub fn clear_queue(&self) {
+            *self.state.lock() = BacklogState::default();
+        }
     }
 
     const PAYMENT_US: u64 = 100;

@@ -21,6 +21,7 @@ use super::{
     caller::{Caller, refuse_credentials},
     extract::Query,
     messages::{MESSAGE_PATH, submit_message},
+    pauses::SocketPauses,
     request_log::RequestRecord,
     routes::{Access, find_route},
     scope::refuse_scope,
@@ -32,11 +33,17 @@ pub(super) struct Dispatcher {
     service: Arc<Service>,
     router: TowerToHyperService<Router>,
     caller: Arc<Caller>,
+    pauses: Arc<SocketPauses>,
 }
 
 impl Dispatcher {
-    pub fn new(service: Arc<Service>, router: Router, caller: Arc<Caller>) -> Self {
-        Self { service, router: TowerToHyperService::new(router), caller }
+    pub fn new(
+        service: Arc<Service>,
+        router: Router,
+        caller: Arc<Caller>,
+        pauses: Arc<SocketPauses>,
+    ) -> Self {
+        Self { service, router: TowerToHyperService::new(router), caller, pauses }
     }
 
     pub fn dispatch_request(&self, mut request: Request) -> BoxFuture<'static, Response> {
@@ -53,6 +60,7 @@ impl Dispatcher {
             }
             _ => {
                 request.extensions_mut().insert(Arc::clone(&self.caller));
+                request.extensions_mut().insert(self.pauses.get_earliest_arrival());
                 self.router.call(request).map(IntoResponse::into_response).boxed()
             }
         }

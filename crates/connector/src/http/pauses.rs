@@ -1,6 +1,6 @@
-//! Detects pauses of the process, during which a request can wait unread in its socket.
+//! Detects pauses of the process and of single sockets, during which a request can wait unread.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -18,6 +18,54 @@ struct Heartbeats {
     last_at: Instant,
     /// The start and the end of a pause, or of a series of them.
     pause: Option<(Instant, Instant)>,
+}
+
+/// The earliest time at which a request may have arrived.
+#[derive(Clone, Copy)]
+pub(super) struct EarliestArrival(pub Instant);
+
+/// The pauses of one socket by its worker's [backlog](super::backlog).
+pub(super) struct SocketPauses {
+    pub process: Arc<PauseDetector>,
+    series: Mutex<Option<PauseSeries>>,
+}
+
+/// Pauses with at most [`RESUMPTION_PERIOD`] between them. A busy socket's series lasts as long as the overload.
+struct PauseSeries {
+    /// Of the bytes that are read after `resumed_at`.
+    earliest_arrival: Instant,
+    /// An offset in the socket's input, and the earliest arrival of the bytes from there on.
+    next_bound: (u64, Instant),
+    resumed_at: Instant,
+}
+
+impl SocketPauses {
+    pub fn new(process: Arc<PauseDetector>) -> Self {
+        Self { process, series: Mutex::default() }
+    }
+
+    /// Records the end of a pause that began at `paused_at`. The socket now holds `unread_offsets` of its input.
+    pub fn record_resumption(&self, paused_at: Instant, unread_offsets: Range<u64>) {
+        let (now, mut series) = (Instant::now(), self.series.lock());
+        series.take_if(|series| paused_at - series.resumed_at > RESUMPTION_PERIOD);
+        let series = series.get_or_insert(PauseSeries {
+            earliest_arrival: paused_at,
+            next_bound: (0, paused_at),
+            resumed_at: now,
+        });
+        series.resumed_at = now;
+        if unread_offsets.start >= series.next_bound.0 {
+            series.earliest_arrival = series.next_bound.1;
+            series.next_bound = (unread_offsets.end, now);
+        }
+    }
+
+    /// Returns the bound for a request that has just been read.
+    pub fn get_earliest_arrival(&self) -> EarliestArrival {
+        let (time, series) = (self.process.get_earliest_arrival(), self.series.lock());
+        let series = series.as_ref().filter(|series| time - series.resumed_at <= RESUMPTION_PERIOD);
+        EarliestArrival(series.map_or(time, |series| series.earliest_arrival.min(time)))
+    }
 }
 
 impl PauseDetector {
@@ -64,6 +112,26 @@ mod tests {
             (heartbeats.record_heartbeat(now) - started_at).as_millis()
         });
         assert_eq!(arrivals_ms, [200, 200, 200, 200, 200, 10_100, 10_100]);
+    }
+
+    /// Otherwise a busy connection could not change a control twice in one overload.
+    #[tokio::test(start_paused = true)]
+    async fn arrival_in_a_paused_socket_follows_its_reads_until_the_pauses_end() {
+        let (pauses, started_at) = (SocketPauses::new(PauseDetector::start()), Instant::now());
+        let get_arrival_s = || (pauses.get_earliest_arrival().0 - started_at).as_secs();
+        // 300 bytes wait at first, and 100 arrive and are read in each second.
+        let mut arrivals_s = Vec::new();
+        for offset in (0..800).step_by(100) {
+            let paused_at = Instant::now();
+            sleep(Duration::from_secs(1)).await;
+            pauses.record_resumption(paused_at, offset..offset + 300);
+            arrivals_s.push(get_arrival_s());
+        }
+        assert_eq!(arrivals_s, [0, 0, 0, 1, 1, 1, 4, 4]);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(get_arrival_s(), 10);
+        pauses.record_resumption(Instant::now(), 1100..1200);
+        assert_eq!(get_arrival_s(), 10);
     }
 
     /// Controls whose arrivals differ by over a second must keep their order.

@@ -46,6 +46,7 @@ use super::{
     caller::Caller,
     metrics::Metrics,
     middleware::Dispatcher,
+    pauses::SocketPauses,
     policy::{PolicyLoader, PolicyReceiver},
     response::{CHUNK_BYTES, ChunkedBody, StreamExecutor, WRITE_TIMEOUT},
     socket::CallerSocket,
@@ -203,9 +204,12 @@ impl Server {
             let (policy, router, watcher) =
                 (self.policy_loader.subscribe(), self.router.clone(), graceful.watcher());
             let (socket, service) = (socket.into_std(), Arc::clone(&self.service));
-            let dispatch = |caller| Dispatcher::new(service, router, caller);
+            let pauses = Arc::new(SocketPauses::new(Arc::clone(&service.pauses)));
+            let socket_pauses = Arc::clone(&pauses);
+            let dispatch = |caller| Dispatcher::new(service, router, caller, pauses);
             spawn_connection(|placement| async move {
-                if let Err(error) = serve_socket(socket, placement, policy, dispatch, watcher).await
+                if let Err(error) =
+                    serve_socket(socket, placement, socket_pauses, policy, dispatch, watcher).await
                 {
                     tracing::debug!(%error, "connection failed");
                 }
@@ -250,6 +254,7 @@ fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
 async fn serve_socket(
     socket: io::Result<std::net::TcpStream>,
     placement: Arc<Placement>,
+    pauses: Arc<SocketPauses>,
     mut policy: PolicyReceiver,
     build_dispatcher: impl FnOnce(Arc<Caller>) -> Dispatcher,
     watcher: Watcher,
@@ -258,7 +263,7 @@ async fn serve_socket(
     socket.set_nodelay(true)?;
     let peer = socket.peer_addr()?;
     let stream_signal = Arc::new(AtomicBool::new(false));
-    let socket = CallerSocket::new(socket, Arc::clone(&placement), stream_signal.clone());
+    let socket = CallerSocket::new(socket, Arc::clone(&placement), pauses, stream_signal.clone());
     let mut socket = TimeoutStream::new(socket);
     socket.set_write_timeout(Some(WRITE_TIMEOUT));
     let socket = Box::pin(socket);

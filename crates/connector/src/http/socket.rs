@@ -19,16 +19,16 @@ use std::{
 };
 
 use rustix::{
-    io::Errno,
+    io::{Errno, ioctl_fionread},
     net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt::set_tcp_user_timeout},
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    time::{Sleep, sleep},
+    time::{Instant, Sleep, sleep},
 };
 
-use super::{backlog::ReadPause, response::WRITE_TIMEOUT, worker::Placement};
+use super::{backlog::ReadPause, pauses::SocketPauses, response::WRITE_TIMEOUT, worker::Placement};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -40,12 +40,17 @@ pub(super) struct CallerSocket {
     /// Exists while `stream` is not writable. It stays elapsed until the send buffer is full again.
     retry_timer: Option<Pin<Box<Sleep>>>,
     read_pause: ReadPause,
+    pauses: Arc<SocketPauses>,
+    /// Exists while `read_pause` holds up a read.
+    paused_at: Option<Instant>,
+    read_bytes: u64,
 }
 
 impl CallerSocket {
     pub fn new(
         stream: TcpStream,
         placement: Arc<Placement>,
+        pauses: Arc<SocketPauses>,
         needs_user_timeout: Arc<AtomicBool>,
     ) -> Self {
         Self {
@@ -54,6 +59,9 @@ impl CallerSocket {
             needs_user_timeout,
             retry_timer: None,
             read_pause: ReadPause::Inactive,
+            pauses,
+            paused_at: None,
+            read_bytes: 0,
         }
     }
 }
@@ -67,8 +75,19 @@ impl AsyncRead for CallerSocket {
         ready!(self.stream.poll_read_ready(context))?;
         let (backlog, is_multiplexed) =
             (self.placement.worker.backlog, self.placement.is_multiplexed.load(Relaxed));
-        ready!(self.read_pause.poll_resumption(context, backlog, is_multiplexed));
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        if self.read_pause.poll_resumption(context, backlog, is_multiplexed).is_pending() {
+            self.paused_at =
+                self.paused_at.or_else(|| Some(self.pauses.process.get_earliest_arrival()));
+            return Poll::Pending;
+        }
+        if let Some(paused_at) = self.paused_at.take() {
+            let end_offset = self.read_bytes + ioctl_fionread(&self.stream)?;
+            self.pauses.record_resumption(paused_at, self.read_bytes..end_offset);
+        }
+        let previous_length = buffer.filled().len();
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        self.read_bytes += (buffer.filled().len() - previous_length) as u64;
+        result
     }
 }
 
@@ -116,5 +135,39 @@ impl AsyncWrite for CallerSocket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use futures_util::FutureExt;
+    use tokio::{io::AsyncReadExt, net::TcpListener};
+
+    use super::*;
+    use crate::http::{backlog::Backlog, pauses::PauseDetector};
+
+    #[tokio::test]
+    async fn the_arrival_of_a_request_in_a_paused_socket_precedes_its_wait() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        caller.write_all(b"x").unwrap();
+        stream.readable().await.unwrap();
+        tokio::time::pause();
+        let backlog = Box::leak(Box::new(Backlog::from_overload(0.0)));
+        let (placement, pauses) =
+            (Placement::from_backlog(backlog), Arc::new(SocketPauses::new(PauseDetector::start())));
+        let mut socket =
+            CallerSocket::new(stream, placement.into(), Arc::clone(&pauses), Arc::default());
+        let arrived_at = Instant::now();
+        for _ in 0..2 {
+            assert!(socket.read_u8().now_or_never().is_none());
+            sleep(Duration::from_secs(5)).await;
+        }
+        backlog.clear_queue();
+        assert_eq!(socket.read_u8().await.unwrap(), b'x');
+        assert_eq!((pauses.get_earliest_arrival().0, socket.read_bytes), (arrived_at, 1));
     }
 }

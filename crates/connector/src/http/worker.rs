@@ -149,6 +149,13 @@ mod tests {
 
     use super::*;
 
+    impl Placement {
+        /// Returns a placement on a new worker with `backlog`.
+        pub fn from_backlog(backlog: &'static Backlog) -> Self {
+            Self::new(Box::leak(Box::new(Worker { backlog, ..Worker::start() })))
+        }
+    }
+
     #[tokio::test]
     async fn a_request_beside_an_event_stream_has_a_backlog() {
         let placement = Placement::new(&WORKERS[0]);
