@@ -26,3 +26,5 @@ Each option trades a needless restriction, which one more approval removes, for 
 
 `POST /v1/controls` has no time and no id. A copy that a proxy delivers late has the same bytes as a new request, which must apply. So no connector can tell them apart.
 Only the caller can supply the order. An optional field would protect no existing program, and a required one would break all. A proxy must drop a request whose caller has disconnected.
+
+The caller's own send buffer is such a proxy, if payments [saturate its HTTP/2 connection](bug-control-in-a-paused-socket.md). See `known_issue_a_control_that_a_proxy_delays_follows_a_later_one`.

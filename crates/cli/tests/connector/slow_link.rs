@@ -87,16 +87,35 @@ fn start_with_large_block() -> (TestCluster, u64) {
     (cluster, height)
 }
 
+/// Returns whether any attempt to get `path` succeeds, although none lasts long enough for a large block.
+fn retry_with_short_timeout(connector: &TestConnector, path: &str) -> bool {
+    (0..16).any(|_| {
+        let output = connector.build_curl_command(path).args(["--max-time", "3"]).output();
+        output.unwrap().status.success()
+    })
+}
+
 #[test]
 fn the_retries_of_a_cancelled_long_poll_continue_its_page() {
     let (cluster, height) = start_with_large_block();
     let connector = TestConnector::start(&cluster, 1, "");
     let path = format!("/v1/transfers?cursor={height}&references=false");
-    // No attempt lasts long enough for the whole page.
-    assert!((0..16).any(|_| {
-        let output = connector.build_curl_command(&path).args(["--max-time", "3"]).output();
-        output.unwrap().status.success()
-    }));
+    assert!(retry_with_short_timeout(&connector, &path));
+}
+
+#[test]
+fn known_issue_the_retries_of_a_cancelled_block_or_statement_start_again() {
+    let (cluster, height) = start_with_large_block();
+    let statement =
+        format!("/v1/statement?from_height={height}&to_height={height}&references=false");
+    thread::scope(|scope| {
+        for path in [format!("/v1/blocks/{height}"), statement] {
+            let connector = TestConnector::start(&cluster, 1, "");
+            scope.spawn(move || {
+                assert!(!retry_with_short_timeout(&connector, &path), "{path} has continued");
+            });
+        }
+    });
 }
 
 #[test]

@@ -114,3 +114,16 @@ fn known_issue_a_delayed_freeze_follows_a_loosening_by_the_administrators() {
         "a delayed freeze has followed its later removal"
     );
 }
+
+/// See `journal/delayed-stricter-controls.md`.
+#[test]
+#[should_panic(expected = "a delayed request has undone a later one")]
+fn known_issue_a_control_that_a_proxy_delays_follows_a_later_one() {
+    let cluster = TestCluster::start();
+    let connector = TestConnector::start(&cluster, 0, "");
+    let held_request = json!({ "control": "sign_off", "off": true });
+    connector.post_body("/v1/controls", json!({ "control": "sign_off" })).expect_json(200);
+    // A proxy delivers the earlier request only now.
+    let status = connector.post_body("/v1/controls", held_request).status;
+    assert_ne!(status, 200, "a delayed request has undone a later one");
+}
