@@ -1,6 +1,6 @@
 # A connector refused a short backlog, and hid a long one
 
-It supersedes the rule for a lack of CPU time in [the connector's threads](connector-threads.md).
+It supersedes the rule for a lack of CPU time in [the connector's threads](connector-threads.md). [A later comparison](connector-queue-comparison.md) measures what the queue gains and costs.
 
 **Found by** a model developer. On 120 machines below the capacity, the largest bank got 5,762 and 7,374 refusals in two runs, each with a `Retry-After` of a second, and the p99 of pacs.008 was 2 s.
 An open-loop generator then loaded `pelham connector` on one core, with 6 validators on four others, at 2 and 10 times what a closed loop had just settled. Each load lasted 7 s.
