@@ -33,6 +33,6 @@ These are three alternating runs of each version, on four cores of a busy machin
 | network, MB/s | 19.5; 19.5; 19.9 | 20.0; 20.3; 20.3 |
 | disk, MB/s | 12.6; 12.9; 12.3 | 13.7; 13.7; 13.6 |
 
-The guess was that the entry would be too expensive for the default. On one machine only the executors' time and the bytes show it, but [on 120 under attack](cluster-runs-0.8.0.md#sixth-cluster) the p99 of pacs.008 has more than doubled, probably through this entry. Transfers from the library, JSON and CSV are unchanged.
+The guess was that the entry would be too expensive for the default. On one machine only the executors' time and the bytes show it, but on 120 under attack it takes [a part of the largest bank's spare CPU time](cost-of-the-third-entry.md), and that bank is late more often. Transfers from the library, JSON and CSV are unchanged.
 
 **Tests.** `a_regenerated_uetr_is_a_duplicate_although_the_connectors_disagree_on_the_setting`, `concurrent_copies_under_different_settings_pay_once` and `a_reusable_transaction_id_stops_a_copy_of_a_payment_that_has_it_as_a_key`.

@@ -186,7 +186,7 @@ impl Driver {
 
     fn add_bundle(&mut self, mut bundle: PendingBundle) {
         bundle.record_signature();
-        self.router.handle_bundle(self.get_time_ms(), bundle.id, bundle.get_routed_weight());
+        self.router.handle_bundle(self.get_time_ms(), bundle.id, bundle.weight);
         if bundle.has_priority() {
             self.router.prioritize_bundle(bundle.id);
         }

@@ -322,11 +322,6 @@ impl PendingBundle {
         self.transfers.iter().all(|sent| sent.caller.is_requeued)
     }
 
-    /// Returns the weight without the keys. The router takes each unit for 1 KB of upload, or for half a transfer.
-    pub fn get_routed_weight(&self) -> u32 {
-        self.weight - self.instructions.iter().filter(|x| x.kind.is_key()).count() as u32
-    }
-
     pub fn has_priority(&self) -> bool {
         self.transfers.iter().all(|sent| has_priority(&sent.transfer))
     }
@@ -396,35 +391,4 @@ fn collect_items(transfers: impl Iterator<Item = SentTransfer>) -> Vec<Item> {
         items.extend(Item::from_transfers(legs.map(|sent| (sent.transfer, sent.caller))));
     }
     items
-}
-
-#[cfg(test)]
-mod tests {
-    use pelham_types::{
-        AccountId, CurrencyCode, FaultBounds, Network, development::DevelopmentNetwork,
-    };
-    use tokio::sync::oneshot;
-
-    use super::*;
-    use crate::{ClientOptions, submission::Responder};
-
-    #[test]
-    fn keys_do_not_change_how_a_bundle_is_routed() {
-        let bounds = FaultBounds::from_validator_count(6).unwrap();
-        let mut dealt = DevelopmentNetwork::generate(bounds, &mut rand::rng());
-        let (network, key) = (Network::new(dealt.genesis).unwrap(), dealt.client_keys.remove(0));
-        let endpoint =
-            Endpoint::new(network.into(), AccountId(0), key.into(), ClientOptions::default());
-        let endpoint = endpoint.unwrap();
-        let [plain, keyed] = [0, 2].map(|key_count| {
-            let transfer = Transfer::new(AccountId(1), CurrencyCode(*b"EUR"), 1)
-                .with_payload(vec![0; 2048])
-                .with_keys((1..=key_count).map(TransferId::from_u128));
-            let caller = Caller::new(Responder::Future(oneshot::channel().0), Instant::now());
-            let items = vec![Item::Transfer((transfer, caller))];
-            PendingBundle::sign(&endpoint, 1, items, (0, 1)).unwrap()
-        });
-        assert_eq!(keyed.weight, plain.weight + 2);
-        assert_eq!([&plain, &keyed].map(PendingBundle::get_routed_weight), [plain.weight; 2]);
-    }
 }
