@@ -176,3 +176,14 @@ The three programs ran in turn. No run was void, and no check found a wrong answ
 ## Eleventh cluster
 
 **Question.** The router counts each of a payment's keys as 1 KB, so the third entry spreads the largest bank's bundles over 30 primaries. Does routing without the keys' weight, over 15 or 22 primaries, restore pacs.008?
+
+| program | p99 ms | late payments | idle time of the largest bank's machine, % |
+| --- | --- | --- | --- |
+| d62e5c3a | 2,163; 2,867; 6,848; 4,489 | 4,761; 10,048; 34,201; 25,792 | 16; 18; 11; 10 |
+| three entries, 30 primaries | 6,259; 2,490†; 4,588; 7,668 | 61,144; 8,569; 19,094; 52,715 | 8; 12; 11; 6 |
+| 15 primaries | 2,769; 6,062; 7,668; 5,145 | 9,440; 12,032; 59,985; 30,366 | 18; 15; 7; 8 |
+| 22 primaries | 8,192; 7,930; 7,668; 6,226 | 14,723; 13,674; 71,121; 39,989 | 14; 19; 8; 6 |
+
+† One machine did not finish its checks.
+
+**Answer.** No, so the routing stays. In every version, that bank's late payments follow [its machine's idle time](cost-of-the-third-entry.md#what-limits), and d62e5c3a falls behind too.

@@ -22,7 +22,7 @@ So an entry takes an executor about 1 us. No function has over 7% of the executo
 
 ## What limits
 
-Almost only the largest bank, at 8,100 payments a second, is late. These are its own results in the 25 runs of the tenth and the eleventh cluster:
+Most late payments are those of the largest bank, which sends 8,100 a second. These are its own results in the 25 runs of the tenth and the eleventh cluster:
 
 | idle time of its machine | runs with two entries: late payments | with three |
 | --- | --- | --- |
@@ -30,7 +30,7 @@ Almost only the largest bank, at 8,100 payments a second, is late. These are its
 | 10 to 12% | 33,490 | 7,686; 8,863; 11,898 |
 | under 10% | 25,577 | 11 runs, from 17,783 to 64,580 |
 
-At equal idle time the versions do not differ. With three entries the machine has less of it: 10% on average, against 17%. Its validator takes 0.67 cores against 0.61, and its connector, client and callers take 1.33 against 1.29.
+At equal idle time these few runs show no difference between the versions. With three entries the machine has less of it: 10% on average, against 17%. Its validator takes 0.67 cores against 0.61, and its connector, client and callers take 1.33 against 1.29.
 Steal time is half of the difference, at 8.9% against 5.4%. Whether the added load causes that is not known. The later runs also have the other fixes since d62e5c3a.
 Once the connector falls behind, refusals and their retries take more of the machine.
 
