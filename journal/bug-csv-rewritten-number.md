@@ -11,7 +11,7 @@
 **What stays open**, with `--intact-ids` only:
 
 - A date. `JAN-2027` becomes `Jan-27`, `01/01/27` or `46388`. Three releases listed such forms, and [testers found another each time](csv-rules.md). A coarser key, such as the sorted numbers of an id, gives `2027-01-05`
-  and `2027-05-01` one key, and refuses a monthly rent for good. Test: `known_issue_an_intact_id_that_was_rewritten_as_a_date_has_another_key`.
+  and `2027-05-01` one key, and refuses a monthly rent for good. Test: `an_intact_id_that_was_rewritten_as_a_date_has_another_key`.
 - A number that has lost its digits after the 15th. A key from the first 15 would refuse consecutive ids with equal values.
 - A number that 0.7.0 paid has no key.
 

@@ -525,7 +525,7 @@ fn ids_that_differ_only_in_notation_share_a_key() {
 
 /// With `has_intact_ids`, nothing relates a date to the serial number that a spreadsheet saves for it.
 #[test]
-fn known_issue_an_intact_id_that_was_rewritten_as_a_date_has_another_key() {
+fn an_intact_id_that_was_rewritten_as_a_date_has_another_key() {
     let rows = check_bytes(format!("{HEADER}JAN-2027,1,5,EUR\nJan-27,1,5,EUR\n"), true).unwrap();
     assert_ne!(rows[0].to_transfer().keys, rows[1].to_transfer().keys);
 }
