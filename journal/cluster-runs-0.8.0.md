@@ -187,3 +187,7 @@ The three programs ran in turn. No run was void, and no check found a wrong answ
 † One machine did not finish its checks.
 
 **Answer.** No, so the routing stays. In every version, that bank's late payments follow [its machine's idle time](cost-of-the-third-entry.md#what-limits), and d62e5c3a falls behind too.
+
+## Twelfth cluster
+
+**Question.** What are the figures of the final code, three times each and beside release 0.7.0? Does any bank fall behind with lost disks, a key refresh or overload? Is the leak test at chance in a second long run, and how many transfers are late in five minutes of pauses?
