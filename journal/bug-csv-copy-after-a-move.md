@@ -10,6 +10,6 @@
 
 **Cost.** One look-up for each other member, or two for an id such as `1.250`, only for a bank that has moved or a branch with an entry. The look-ups of 1,000 rows are concurrent. In a debug build, 50,000 rows took 2.2 to 2.5 s to a bank that had moved, and 1.3 to 2.1 s to another.
 
-**What stays open.** As for a message, the copy pays if its original is still in flight, or if the move has left no tombstone. The row's bank is not compared, so `42` to a bank that has moved also conflicts with an equal `0042` to its former member.
+**What stays open.** As for a message, the copy pays if its original is still in flight, or if the move has left no tombstone. The row's bank is not compared, so `42` to a bank that has moved also conflicts with an equal `0042` to its former member (`known_issue_a_row_to_a_branch_conflicts_with_an_equal_row_to_its_head_office`). A row to a branch without an entry leaves no trace of the branch, so it could not be compared.
 
 **Test.** `a_row_with_a_rewritten_id_is_a_conflict_after_its_creditor_bank_has_moved`.

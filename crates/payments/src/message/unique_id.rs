@@ -3,8 +3,10 @@
 //! The former has its `TxId` as a key. It has no copy key if release 0.7.0 made it, or beside a type key. The member may have
 //! changed `unique_transaction_id` since, or its connectors may disagree on it.
 
+use std::collections::BTreeSet;
+
 use pelham_client::{CertifiedEntry, Transfer};
-use pelham_iso20022::{IdElement, Payment, Routing};
+use pelham_iso20022::{IdElement, Payment, Routing, Transaction};
 use pelham_types::{AccountId, Role, TransferId};
 
 use super::transaction::PreparedTransaction;
@@ -86,6 +88,44 @@ impl PreparedTransaction {
         id: TransferId,
     ) -> Result<Option<TransferId>, Unavailable> {
         let Some(payment) = self.payment else { return Ok(None) };
+        let (transaction, member) = (&self.transaction, ledger.get_member());
+        let (elements, is_unique) =
+            (ledger.get_known_elements(), ledger.has_unique_transaction_id());
+        for creditor in self.list_other_creditors(ledger, payment.creditor) {
+            let former = Payment { creditor, ..payment };
+            let type_key = transaction.derive_type_key(&former, elements, is_unique);
+            for key in
+                transaction.derive_regeneration_key(&former, elements).into_iter().chain(type_key)
+            {
+                let holder = find_keyed_entry(ledger, member, key).await?;
+                let Some(holder) = holder.filter(|x| x.get_entry().instruction.id != id) else {
+                    continue;
+                };
+                let is_copy = match Some(key) == type_key {
+                    // The holder also stands for each later equal payment of its type, to any bank of that member.
+                    true => !transaction.shares_element(holder.get_entry(), elements),
+                    false => match legacy::fetch_content(ledger, &holder).await? {
+                        Content::Transaction(stored) => {
+                            self.may_pay_same_bank(ledger, &stored, payment.creditor)
+                        }
+                        // Without its payload, the holder's bank is unknown.
+                        _ => true,
+                    },
+                };
+                if is_copy {
+                    return Ok(Some(key));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns each member but `creditor` that an earlier payment to the transaction's creditor bank may have paid.
+    fn list_other_creditors(
+        &self,
+        ledger: &impl Ledger,
+        creditor: AccountId,
+    ) -> BTreeSet<AccountId> {
         let (configuration, member) = (ledger.get_configuration(), ledger.get_member());
         let (transaction, routing) =
             (&self.transaction, Routing::new(&configuration, self.checked_at_ms));
@@ -93,26 +133,21 @@ impl PreparedTransaction {
         creditors
             .extend(transaction.list_routed_payments(routing, member).iter().map(|x| x.creditor));
         creditors.extend(transaction.list_creditor_members(&configuration));
-        creditors.remove(&payment.creditor);
-        let (elements, is_unique) =
-            (ledger.get_known_elements(), ledger.has_unique_transaction_id());
-        for creditor in creditors {
-            let former = Payment { creditor, ..payment };
-            let type_key = transaction.derive_type_key(&former, elements, is_unique);
-            for key in
-                transaction.derive_regeneration_key(&former, elements).into_iter().chain(type_key)
-            {
-                if let Some(holder) = find_keyed_entry(ledger, member, key).await?
-                    && holder.get_entry().instruction.id != id
-                    && (Some(key) != type_key
-                        || !transaction.shares_element(holder.get_entry(), elements))
-                    && may_pay_same_bank(ledger, routing, &holder, payment.creditor).await?
-                {
-                    return Ok(Some(key));
-                }
-            }
-        }
-        Ok(None)
+        creditors.remove(&creditor);
+        creditors
+    }
+
+    /// Returns whether `stored` names a bank that also leads to `creditor`. Otherwise it has paid another bank.
+    fn may_pay_same_bank(
+        &self,
+        ledger: &impl Ledger,
+        stored: &Transaction,
+        creditor: AccountId,
+    ) -> bool {
+        let configuration = ledger.get_configuration();
+        let routing = Routing::new(&configuration, self.checked_at_ms);
+        stored.resolve_payment(routing, ledger.get_member()).is_ok_and(|x| x.creditor == creditor)
+            || stored.list_creditor_members(&configuration).contains(&creditor)
     }
 
     /// Compares the transaction `id` with the payment that has its `TxId`, if the member may reuse that.
@@ -139,17 +174,26 @@ impl PreparedTransaction {
         let first = latest.get_first_entry();
         let (entry, instruction) = (first.get_entry(), &first.get_entry().instruction);
         let hashes = self.transaction.compute_reference_hashes(member, instruction.id);
+        let has_same_creditor = instruction.creditor == payment.creditor;
         let may_be_original = instruction.id != id
             && entry.get_role() == Role::Payment
             && entry.outcome.takes_keys()
-            && payment.has_values(instruction)
+            && Payment { creditor: instruction.creditor, ..payment }.has_values(instruction)
             && instruction.reference_hashes.transaction_id == hashes.transaction_id
-            && instruction.reference_hashes.end_to_end_id == hashes.end_to_end_id;
+            && instruction.reference_hashes.end_to_end_id == hashes.end_to_end_id
+            && (has_same_creditor
+                || self
+                    .list_other_creditors(ledger, payment.creditor)
+                    .contains(&instruction.creditor));
         if !may_be_original {
             return Ok(TransactionIdHolder::Unrelated);
         }
         Ok(match legacy::fetch_content(ledger, first).await? {
-            Content::Transaction(stored) if self.transaction.has_copy_key_of(&stored, &payment) => {
+            Content::Transaction(stored)
+                if self.transaction.has_copy_key_of(&stored, &payment)
+                    && (has_same_creditor
+                        || self.may_pay_same_bank(ledger, &stored, payment.creditor)) =>
+            {
                 TransactionIdHolder::Original(key)
             }
             Content::KeyLost if is_key && !self.is_resolution && !ledger.has_entry(id).await? => {
@@ -158,20 +202,4 @@ impl PreparedTransaction {
             _ => TransactionIdHolder::Unrelated,
         })
     }
-}
-
-/// Returns whether the payment `holder` may be to a bank that also leads to `creditor`. Otherwise it has paid another
-/// bank of the same member. Without its payload, that cannot be told.
-async fn may_pay_same_bank(
-    ledger: &impl Ledger,
-    routing: Routing<'_>,
-    holder: &CertifiedEntry,
-    creditor: AccountId,
-) -> Result<bool, Unavailable> {
-    let Content::Transaction(stored) = legacy::fetch_content(ledger, holder).await? else {
-        return Ok(true);
-    };
-    let payment = stored.resolve_payment(routing, ledger.get_member());
-    Ok(payment.is_ok_and(|payment| payment.creditor == creditor)
-        || stored.list_creditor_members(routing.configuration).contains(&creditor))
 }

@@ -86,3 +86,22 @@ fn a_row_with_a_rewritten_id_is_a_conflict_after_its_creditor_bank_has_moved() {
     assert_eq!(submit_rows(["43", "INV-2"], 0), ["settled"; 2]);
     wait_for_position(&cluster, 0, ["999994.00", "0.00"]);
 }
+
+/// Before its entry, a row to the branch gave the same transfer as a row to the head office.
+#[test]
+#[should_panic(expected = "the branch's row counts as a copy")]
+fn known_issue_a_row_to_a_branch_conflicts_with_an_equal_row_to_its_head_office() {
+    let cluster = TestCluster::start();
+    let format_row = |row| format!("id,creditor,amount,currency\n{row},1.00,EUR\n");
+    let [head_office, branch] = ["0042,BKABZZ00", "42,BKABZZ00LON"].map(format_row);
+    let directory = "identifier,name,member\nBKABZZ00LON,Branch,2\n";
+    write_files(
+        &cluster,
+        &[("directory.csv", directory), ("a.csv", &head_office), ("b.csv", &branch)],
+    );
+    cluster.run_as(OPERATOR, "directory change --add directory.csv").expect_exit(0);
+    cluster.run_as(0, "submit a.csv --intact-ids").expect_exit(0);
+    cluster.run_as(0, "submit b.csv --intact-ids");
+    let outcomes = select_columns(&read_file(&cluster, "b.outcomes.csv"), "outcome");
+    assert_ne!(outcomes, ["conflict"], "the branch's row counts as a copy");
+}

@@ -1,12 +1,16 @@
 //! A directory change neither lets a copy pay again, nor makes a payment to another bank a copy.
 
-use pelham_types::{AccountId, DirectoryEntry, IdElement::Uetr, OPERATOR, Operation};
+use pelham_types::{
+    AccountId, DirectoryEntry,
+    IdElement::{EndToEndId, TransactionId, Uetr},
+    OPERATOR, Operation,
+};
 
 use crate::{
     examples::format_agent,
     fixture::{CREDITOR, DEBTOR, Fixture},
     moved_creditors::move_bank,
-    requests::{Credit, Reference::Uuid, format_message},
+    requests::{Credit, CreditType, Reference::Uuid, format_message},
 };
 
 const NEW_MEMBER: AccountId = AccountId(2);
@@ -18,6 +22,19 @@ fn create_fixture() -> Fixture {
     fixture.access_chain(|chain| chain.options.has_unique_transaction_id = false);
     move_bank(&fixture, Some(CREDITOR));
     fixture
+}
+
+fn add_entry(fixture: &Fixture, identifier: &str, member: AccountId) {
+    let entry = DirectoryEntry {
+        identifier: identifier.into(),
+        name: String::new(),
+        member,
+        first_date: 0,
+        last_date: None,
+        payment_limits: Vec::new(),
+    };
+    let operation = Operation::ChangeDirectory { added: vec![entry], removed: Vec::new() };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
 }
 
 /// Returns payments that differ only in their `UETR`, their `CdtrAgt` and their optional `InstdAgt`.
@@ -39,16 +56,7 @@ fn a_copy_is_a_duplicate_however_it_names_a_bank_that_has_moved() {
         let fixture = create_fixture();
         fixture.settle_message(DEBTOR, &format_credit(1, original));
         move_bank(&fixture, Some(NEW_MEMBER));
-        let entry = DirectoryEntry {
-            identifier: BRANCH.into(),
-            name: String::new(),
-            member: NEW_MEMBER,
-            first_date: 0,
-            last_date: None,
-            payment_limits: Vec::new(),
-        };
-        let operation = Operation::ChangeDirectory { added: vec![entry], removed: Vec::new() };
-        fixture.access_chain(|chain| chain.apply_operation(OPERATOR, operation));
+        add_entry(&fixture, BRANCH, NEW_MEMBER);
         fixture.assert_statuses(DEBTOR, [(format_credit(2, copy), "RJCT AM05 ORIGINAL-ACSC")]);
         assert_eq!(fixture.get_net_paid_amount(), 100);
     }
@@ -61,4 +69,50 @@ fn a_payment_to_the_former_member_itself_is_no_original() {
     fixture.settle_message(DEBTOR, &format_credit(1, ("BKABZZ00", None)));
     fixture.assert_statuses(DEBTOR, [(format_credit(2, ("CREDZZ00", None)), "ACSC")]);
     assert_eq!(fixture.get_net_paid_amount(), 200);
+}
+
+/// The type key belongs to the first of the equal payments, which has paid another bank.
+#[test]
+fn a_copy_of_the_other_type_is_a_duplicate_if_its_original_follows_an_equal_payment() {
+    let fixture = Fixture::with_elements([Uetr, TransactionId]);
+    let format_payment =
+        |credit: Credit, bic| format_message(DEBTOR, &[credit.into()]).replace("BKABZZ00", bic);
+    move_bank(&fixture, Some(CREDITOR));
+    for (number, bic) in [(1, "BKABZZ00"), (2, "CREDZZ00")] {
+        let credit = Credit { uetr: Some(Uuid(number)), transaction_id: None, ..Credit::new(1) };
+        fixture.settle_message(DEBTOR, &format_payment(credit, bic));
+    }
+    move_bank(&fixture, Some(NEW_MEMBER));
+    let copy = Credit { credit_type: CreditType::Pacs009, uetr: None, ..Credit::new(1) };
+    fixture
+        .assert_statuses(DEBTOR, [(format_payment(copy, "CREDZZ00"), "RJCT AM05 ORIGINAL-ACSC")]);
+    assert_eq!(fixture.get_net_paid_amount(), 200);
+}
+
+/// Beside its type key, the first payment has room only for its `TxId` as a key.
+#[test]
+fn the_holder_of_a_transaction_id_is_an_original_only_if_its_own_bank_has_moved() {
+    for (bic, expected) in [("CREDZZ00", "RJCT AM05 ORIGINAL-ACSC"), ("BKABZZ00", "ACSC")] {
+        let fixture = Fixture::with_elements([Uetr, EndToEndId]);
+        move_bank(&fixture, Some(CREDITOR));
+        fixture.settle_message(DEBTOR, &format_credit(1, (bic, None)));
+        move_bank(&fixture, Some(NEW_MEMBER));
+        fixture.access_chain(|chain| chain.options.has_unique_transaction_id = false);
+        let direct = ("CREDZZ00", None);
+        let cases = [(format_credit(2, direct), expected), (format_credit(1, (bic, None)), "ACSC")];
+        fixture.assert_statuses(DEBTOR, cases);
+    }
+}
+
+/// The search compares the members that the two banks have had, and not the banks.
+#[test]
+#[should_panic(expected = "AM05")]
+fn known_issue_equal_payments_to_two_banks_that_have_swapped_members_count_as_copies() {
+    let fixture = create_fixture();
+    move_bank(&fixture, Some(NEW_MEMBER));
+    add_entry(&fixture, BRANCH, NEW_MEMBER);
+    let removal = Operation::ChangeDirectory { added: Vec::new(), removed: vec![BRANCH.into()] };
+    fixture.access_chain(|chain| chain.apply_operation(OPERATOR, removal));
+    let cases = [(1, "CREDZZ00"), (2, BRANCH)];
+    fixture.assert_statuses(DEBTOR, cases.map(|(x, bic)| (format_credit(x, (bic, None)), "ACSC")));
 }
