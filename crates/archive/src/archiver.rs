@@ -1,6 +1,11 @@
 //! Chooses the segments that leave the data directory, and moves them.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use pelham_execution::{
@@ -147,6 +152,8 @@ pub struct Archiver {
     max_upload_count: u32,
     /// By series name, the generations that the catalog does not have yet.
     new_generations: BTreeMap<String, u64>,
+    /// The local segments that differ from their objects in the catalog. They stay, and reads use them.
+    differing_names: BTreeSet<String>,
     mount_check: Option<MountCheck>,
 }
 
@@ -160,6 +167,7 @@ impl Archiver {
             max_retained_bytes: compute_retained_limit(max_hot_bytes),
             max_upload_count: 1,
             new_generations: BTreeMap::new(),
+            differing_names: BTreeSet::new(),
             mount_check: None,
         }
     }
@@ -225,12 +233,11 @@ impl Archiver {
     /// Moves the next sealed segments of `store` if the directory is too large. Returns whether any
     /// segment has moved, in either direction, or the copies of open payments need a further call.
     pub fn move_segment(&mut self, store: &Store) -> std::result::Result<bool, StoreError> {
-        let (sizes, catalog) =
-            (measure_files(&*self.file_system.local)?, self.file_system.get_catalog());
+        let sizes = measure_files(&*self.file_system.local)?;
         // This also replaces a damaged copy of the catalog. On a full disk a move must come first.
         _ = self.file_system.report_damage(store);
-        let is_move_due = sizes.values().sum::<u64>() > self.target_bytes
-            || sizes.keys().any(|name| catalog.find_segment(name).is_some());
+        let is_move_due =
+            sizes.values().sum::<u64>() > self.target_bytes || self.find_leftover(&sizes).is_some();
         if is_move_due && self.move_store_segments(store, self.max_retained_bytes)? {
             return Ok(true);
         }
@@ -332,24 +339,34 @@ impl Archiver {
         self.check_archive()
     }
 
-    /// Removes a file that the catalog already lists, as after a crash. It is verified again,
-    /// because it may also come from a backup that was copied over the directory.
+    /// Returns a local segment that the catalog already lists, and that may equal its objects.
+    fn find_leftover(&self, sizes: &FileSizes) -> Option<(CatalogEntry, u32)> {
+        let catalog = self.file_system.get_catalog();
+        let mut names = sizes.keys().filter(|name| !self.differing_names.contains(*name));
+        names
+            .find_map(|name| catalog.find_segment(name))
+            .map(|(entry, index)| (entry.clone(), index))
+    }
+
+    /// Removes a file that the catalog already lists, as after a crash. It is verified again, and stays
+    /// if it differs, because it may also come from a backup that was copied over the directory.
     fn remove_leftover(
-        &self,
+        &mut self,
         sizes: &FileSizes,
         sealed_counts: &SealedCounts,
         store: Option<&Store>,
     ) -> Result<bool> {
-        let catalog = self.file_system.get_catalog();
-        let Some((entry, index)) = sizes.keys().find_map(|name| catalog.find_segment(name)) else {
-            return Ok(false);
-        };
+        let Some((entry, index)) = self.find_leftover(sizes) else { return Ok(false) };
         if !sealed_counts.iter().any(|(series, count)| *series == entry.series && index < *count) {
             return Ok(false);
         }
-        let objects = self.file_system.locate_segment(entry, index);
+        let objects = self.file_system.locate_segment(&entry, index);
         self.check_archive()?;
-        let (_, damage) = self.verify_and_upload(&objects, store)?;
+        let (_, damage) = self.verify_and_upload(&objects, store).inspect_err(|error| {
+            if matches!(error, StorageError::Archive(ArchiveFailure::Damaged { .. })) {
+                self.differing_names.insert(objects.file_name.clone());
+            }
+        })?;
         self.file_system.update_catalog(|catalog| catalog.unreported_damage.extend(damage));
         self.remove_local_files(&[objects.file_name])?;
         Ok(true)

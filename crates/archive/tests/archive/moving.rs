@@ -185,6 +185,39 @@ fn restored_or_wiped_validator_reuses_its_archive() {
     assert!((1..=400).all(|height| process.has_chunks(height)));
 }
 
+/// The newer directory's catalog stays, and lists the segment that was incomplete in the backup.
+#[test]
+fn backup_that_is_copied_over_the_directory_blocks_no_move() {
+    let (disk, backend) = (MemoryFileSystem::new(1), Arc::new(MemoryBackend::default()));
+    let mut process = Process::open(&disk, backend.clone()).unwrap();
+    process.execute_to(50).unwrap();
+    let name = FIRST_SEGMENTS[0];
+    let file = disk.open_file(name, Access::Buffered).unwrap();
+    let mut content = vec![0; pelham_storage::PAGE_BYTES];
+    file.read_exact_at(&mut content, 0).unwrap();
+    process.execute_to(300).unwrap();
+    process.move_segments().unwrap();
+    assert!(!process.has_local_file(name));
+    drop(process);
+
+    disk.create_file(name, Access::Buffered).unwrap().write_all_at(&content, 0).unwrap();
+    let mut process = Process::open(&disk, backend).unwrap();
+    let archived_bytes = process.file_system.get_archived_bytes();
+    process.execute_to(500).unwrap();
+    assert_damaged(process.move_segments());
+    process.move_segments().unwrap();
+    assert!(process.file_system.get_archived_bytes() > archived_bytes);
+    assert!(process.has_local_file(name));
+
+    // The kept segment makes no move due below `max_hot_bytes`.
+    process.archiver = Archiver::new(process.file_system.clone(), u64::MAX);
+    let archived_bytes = process.file_system.get_archived_bytes();
+    process.execute_to(700).unwrap();
+    assert_damaged(process.move_segments());
+    process.move_segments().unwrap();
+    assert_eq!(process.file_system.get_archived_bytes(), archived_bytes);
+}
+
 #[test]
 fn nothing_moves_to_another_archive_and_none_is_needed_to_start() {
     let (disk, ..) = create_archived_ledger(150);
