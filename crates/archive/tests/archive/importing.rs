@@ -98,6 +98,23 @@ fn height_is_reported_as_lost_only_after_an_import_has_covered_it() {
     assert_eq!(lost_heights.last().unwrap().end, LAST_HEIGHT + 1);
 }
 
+/// See `journal/bug-lost-before-import.md`.
+#[test]
+#[should_panic(expected = "an unmounted archive counts as searched")]
+fn known_issue_import_from_an_empty_mount_point_reports_heights_as_lost() {
+    let ((disk, _), mount_point) = (replace_disk(), tempfile::tempdir().unwrap());
+    let url = format!("file://{}", mount_point.path().display());
+    let mut process =
+        Process::open(&disk, Arc::new(RemoteBackend::open(&url, []).unwrap())).unwrap();
+    process.archiver = process.archiver.with_mount_check(MountCheck::new(&url, mount_point.path()));
+    assert!(process.archiver.check_archive().is_err());
+    let store = &process.validator.store;
+    store.archive.set_first_unsearched_height(Some(1));
+    _ = import_chunks(&process);
+    let lost_heights = store.list_unrestored_heights(&[].into());
+    assert_eq!(lost_heights, [], "an unmounted archive counts as searched");
+}
+
 #[test]
 fn a_damaged_object_is_skipped_and_restored_chunks_serve_the_next_disk() {
     let (disk, backend) = replace_disk();
