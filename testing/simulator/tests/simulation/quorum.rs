@@ -69,3 +69,23 @@ fn transfers_settle_with_exactly_q_running_while_one_of_them_catches_up() {
     let settled_count = report.bundles.iter().filter(is_settled_meanwhile).count();
     assert!(settled_count > 100, "{settled_count} of 300 bundles settled during the catch-up");
 }
+
+/// A validator that is over 24 blocks behind refuses clients. With two of those and one silent validator,
+/// a poll lacks its f + 2k + 1 = 4 answers. See `journal/bug-alternating-victims-block-polls.md`.
+#[test]
+#[should_panic(expected = "a victim was behind")]
+fn known_issue_alternating_victims_stop_executing() {
+    const HOLD_US: u64 = 100_000;
+    let scenario = Scenario::new(0, 6, 20 * SECOND_US).unwrap();
+    let (inbound, outbound) = (ValidatorIndex::iter_first(6).collect(), MemberSet::default());
+    let silence = |at_us: u64| {
+        let victim = ValidatorIndex((at_us / HOLD_US % 2) as _);
+        let victims = (at_us < scenario.duration_us).then_some(victim).into_iter().collect();
+        (at_us, Fault::Silence(victims, Silencing::CutPeers { inbound, outbound }))
+    };
+    let faults = (SECOND_US..=scenario.duration_us).step_by(HOLD_US as _).map(silence).collect();
+    let report = run_scenario(Scenario { strategy: Some(Strategy::Silent), faults, ..scenario });
+
+    let lag_height_count = report.certificates.highest_lag;
+    assert!(lag_height_count <= 24, "a victim was behind by {lag_height_count} heights");
+}
