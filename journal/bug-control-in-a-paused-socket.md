@@ -17,6 +17,8 @@
 A resumption therefore notes how many bytes the socket holds. All later bytes arrive after that time.
 
 **Cost.** One system call for each resumption. On a saturated HTTP/2 connection, 2 of 8 changes that followed the previous one by 0.5 s got a needless 409, and the next attempt got 200.
+A model tester also got needless 409s over HTTP/1.1: for a second after a socket's last resumption, each further change on it counts as delayed. That was 13 of 96 consecutive changes across the ends of two overloads, and 0 of 82 before the fix.
+`known_issue_request_soon_after_the_last_resumption_counts_as_delayed` shows it.
 
 **What is left.** On such a connection a request also waits for up to 3 s in its caller's send buffer. It has not arrived then, so it can follow a later one, [as behind a proxy](delayed-stricter-controls.md).
 That happened in 12 of 22 trials. In each, the connector's kernel acknowledged it at most 0.4 s before the later one was sent. The wait for one of the 20,000 connection slots is not counted either.

@@ -134,6 +134,18 @@ mod tests {
         assert_eq!(get_arrival_s(), 10);
     }
 
+    /// The socket is empty at its resumption. See `journal/bug-control-in-a-paused-socket.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a request after the pause counts as delayed")]
+    async fn known_issue_request_soon_after_the_last_resumption_counts_as_delayed() {
+        let (pauses, paused_at) = (SocketPauses::new(PauseDetector::start()), Instant::now());
+        sleep(Duration::from_secs(2)).await;
+        pauses.record_resumption(paused_at, 100..100);
+        sleep(RESUMPTION_PERIOD / 2).await;
+        let age = pauses.get_earliest_arrival().0.elapsed();
+        assert!(age <= MIN_PAUSE, "a request after the pause counts as delayed by {age:?}");
+    }
+
     /// Controls whose arrivals differ by over a second must keep their order.
     #[test]
     fn gap_of_over_a_second_is_a_pause() {
