@@ -414,6 +414,15 @@ mod tests {
         assert!(clock.quorum_time.is_none(), "a delayed reading was recorded");
     }
 
+    /// See `journal/bug-slow-clock-confirms-delayed-reading.md`.
+    #[test]
+    #[should_panic(expected = "a delayed reading was recorded")]
+    fn known_issue_slow_local_clock_confirms_a_delayed_reading() {
+        let (mut clock, slow_ms) = (LedgerClock::new(3), HOUR_MS - 3000);
+        clock.handle_reading(slow_ms..=slow_ms + 250, Duration::from_secs(3), slow_ms);
+        assert!(clock.quorum_time.is_none(), "a delayed reading was recorded");
+    }
+
     #[test]
     fn time_from_before_a_missed_reset_or_a_suspension_decides_nothing() {
         let (now_ms, mut clock) = (get_unix_time_ms(), LedgerClock::new(3));
