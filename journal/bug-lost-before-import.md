@@ -16,7 +16,6 @@ The import waits for the backfill, which never ends if a block is lost. So the m
 **Cost.** After such a loss, a stream waits at that completion for the import, or for those 30 s, also after each restart. Validators without an archive answer as before.
 
 **Still open.** A backfill cannot tell a lost block from one whose only holder has an outage of another archive for over 30 s. `known_issue_long_outage_of_the_only_source_of_a_backfill_counts_as_a_loss` shows that.
-A model tester found that an empty mount point ends a pass too, because the import runs no `MountCheck`. On processes the stream then answered `lost` until the mount. `known_issue_import_from_an_empty_mount_point_reports_heights_as_lost` shows that.
 After a pass, imported heights stay in the report until repair has scanned them, and denied ones for up to 10 s. That matters only to a read that takes over 2 s although its chunks are there, which we did not see.
 
 **Test.** `height_is_reported_as_lost_only_after_an_import_has_covered_it` and `backfill_is_stalled_only_after_its_timeout_without_progress_or_outage`.

@@ -20,7 +20,7 @@ use pelham_types::Height;
 use rangemap::RangeSet;
 
 use crate::{
-    ArchivedFileSystem,
+    ArchivedFileSystem, MountCheck,
     archived_file::{ArchivedFile, BlockAddress, BlockReader},
     concurrency::map_concurrently,
     generations::LogGeneration,
@@ -117,6 +117,7 @@ pub struct ChunkImporter {
     has_unread_generation: bool,
     /// The stack of the current pass's remaining steps. `None` between passes.
     steps: Option<Vec<(LogGeneration, ImportStep)>>,
+    mount_check: Option<MountCheck>,
 }
 
 impl ChunkImporter {
@@ -144,7 +145,13 @@ impl ChunkImporter {
             pass_number: 0,
             has_unread_generation: false,
             steps: None,
+            mount_check: None,
         }
+    }
+
+    /// Makes a pass that finds no generation fail unless the archive passes `mount_check`.
+    pub fn with_mount_check(self, mount_check: Option<MountCheck>) -> Self {
+        Self { mount_check, ..self }
     }
 
     /// Returns false at the end of a pass, or if no chunk of those heights is missing. The next call
@@ -187,11 +194,14 @@ impl ChunkImporter {
 
     fn start_pass(&mut self) -> Result<Vec<(LogGeneration, ImportStep)>, StorageError> {
         self.has_unread_generation = false;
+        // The check precedes the listing, because the archive may be mounted between them.
+        let mount_result = self.mount_check.as_ref().map(|x| x.check_mount(self.file_system.owner));
         let mut logs = self.file_system.list_generations(|_| {
             self.has_unread_generation = true;
             self.reader.check_archive()
         })?;
         logs.extend(self.file_system.list_undescribed_generations(&logs)?);
+        mount_result.filter(|_| logs.is_empty()).transpose()?;
         let known_count = self.progress.len();
         logs.iter().for_each(|log| _ = self.progress.entry(log.clone()).or_default());
         if self.progress.len() > known_count {

@@ -21,7 +21,7 @@ const CONFIRMATION_NAME: &str = "local-archive";
 const RECORD_NAME: &str = "archive.used";
 
 /// A bare mount point is on the root file system, or on that of the data directory.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct MountCheck {
     archive_directory: PathBuf,
     /// `None` if the archive may be on any file system.

@@ -128,6 +128,14 @@ pub fn attach_archive(
     Ok(ArchivedFileSystem::open(local, backend, owner)?)
 }
 
+/// Returns `None` unless `archive_url` is a directory.
+pub(crate) fn build_mount_check(config: &ValidatorConfig, network: &Network) -> Option<MountCheck> {
+    let check = MountCheck::new(config.archive_url.as_ref()?, &config.data_directory)?;
+    // A development network keeps all of its files on one machine.
+    let check = check.with_local_archive(network.genesis.is_development);
+    Some(check.with_record_beside(&config.key_file))
+}
+
 /// No error of this thread stops the validator.
 pub(crate) struct ArchiveLoop {
     pub file_system: Arc<ArchivedFileSystem>,
@@ -150,14 +158,10 @@ impl ArchiveLoop {
     ) -> Self {
         let max_hot_bytes = config.get_max_hot_bytes().unwrap_or(0);
         report.lock().max_hot_bytes = max_hot_bytes;
-        let archiver = config.archive_url.as_ref().map(|url| {
-            // A development network keeps all of its files on one machine.
-            let mount_check = MountCheck::new(url, &config.data_directory)
-                .map(|check| check.with_local_archive(network.genesis.is_development))
-                .map(|check| check.with_record_beside(&config.key_file));
+        let archiver = config.archive_url.as_ref().map(|_| {
             Archiver::new(file_system.clone(), max_hot_bytes)
                 .with_concurrent_uploads(MAX_UPLOAD_COUNT)
-                .with_mount_check(mount_check)
+                .with_mount_check(build_mount_check(config, network))
         });
         if archiver.is_none() && file_system.get_archived_bytes() > 0 {
             let reason = "segments have moved to an archive, but archive_url is not set";
@@ -455,6 +459,7 @@ pub(crate) fn import_archived_chunks(
     store: &Arc<Store>,
     sync: &SyncService,
     report: &Mutex<StorageReport>,
+    mount_check: Option<MountCheck>,
 ) {
     let mut backfill = BackfillProgress::new(Instant::now());
     loop {
@@ -468,7 +473,10 @@ pub(crate) fn import_archived_chunks(
         thread::sleep(MIN_STEP_INTERVAL);
     }
     let mut last_height = store.get_snapshot_height();
-    let create_importer = |height| ChunkImporter::new(file_system.clone(), store.clone(), height);
+    let create_importer = |height| {
+        ChunkImporter::new(file_system.clone(), store.clone(), height)
+            .with_mount_check(mount_check.clone())
+    };
     let mut importer = create_importer(last_height);
     while run_import(&mut importer, store) {
         thread::sleep(IMPORT_RETRY_INTERVAL);

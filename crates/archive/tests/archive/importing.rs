@@ -98,21 +98,21 @@ fn height_is_reported_as_lost_only_after_an_import_has_covered_it() {
     assert_eq!(lost_heights.last().unwrap().end, LAST_HEIGHT + 1);
 }
 
-/// See `journal/bug-lost-before-import.md`.
 #[test]
-#[should_panic(expected = "an unmounted archive counts as searched")]
-fn known_issue_import_from_an_empty_mount_point_reports_heights_as_lost() {
+fn import_from_an_empty_mount_point_reports_no_loss_until_it_is_confirmed() {
     let ((disk, _), mount_point) = (replace_disk(), tempfile::tempdir().unwrap());
     let url = format!("file://{}", mount_point.path().display());
-    let mut process =
-        Process::open(&disk, Arc::new(RemoteBackend::open(&url, []).unwrap())).unwrap();
-    process.archiver = process.archiver.with_mount_check(MountCheck::new(&url, mount_point.path()));
-    assert!(process.archiver.check_archive().is_err());
+    let process = Process::open(&disk, Arc::new(RemoteBackend::open(&url, []).unwrap())).unwrap();
+    let mut importer =
+        create_importer(&process).with_mount_check(MountCheck::new(&url, mount_point.path()));
     let store = &process.validator.store;
     store.archive.set_first_unsearched_height(Some(1));
-    _ = import_chunks(&process);
-    let lost_heights = store.list_unrestored_heights(&[].into());
-    assert_eq!(lost_heights, [], "an unmounted archive counts as searched");
+    assert_unavailable(importer.import_next_segments().map(drop));
+    assert_eq!(store.list_unrestored_heights(&[].into()), []);
+
+    std::fs::write(mount_point.path().join("local-archive"), "").unwrap();
+    run_passes(&mut importer, 1);
+    assert_eq!(store.list_unrestored_heights(&[].into()).pop(), Some(1..LAST_HEIGHT + 1));
 }
 
 #[test]
