@@ -1,16 +1,28 @@
 //! A directory change neither lets a copy pay again, nor makes a payment to another bank a copy.
 
+use pelham_client::Transfer;
+use pelham_iso20022::Routing;
+use pelham_payments::{
+    LinkDocument,
+    message::{MessageLink, PreparedMessage},
+};
 use pelham_types::{
     AccountId, DirectoryEntry,
     IdElement::{EndToEndId, TransactionId, Uetr},
-    OPERATOR, Operation,
+    OPERATOR, Operation, ReasonCode, derive_transfer_id,
 };
 
 use crate::{
-    examples::format_agent,
-    fixture::{CREDITOR, DEBTOR, Fixture},
+    examples::{PACS008, UETR, format_agent},
+    fixture::{CREDITOR, DEBTOR, Fixture, summarize_report},
+    memory::START_TIME_MS,
     moved_creditors::move_bank,
-    requests::{Credit, CreditType, Reference::Uuid, format_message},
+    open_payments::submit_transfer,
+    requests::{
+        Credit, CreditType, EUR,
+        Reference::{Tx, Uuid},
+        format_message,
+    },
 };
 
 const NEW_MEMBER: AccountId = AccountId(2);
@@ -115,4 +127,81 @@ fn known_issue_equal_payments_to_two_banks_that_have_swapped_members_count_as_co
     fixture.access_chain(|chain| chain.apply_operation(OPERATOR, removal));
     let cases = [(1, "CREDZZ00"), (2, BRANCH)];
     fixture.assert_statuses(DEBTOR, cases.map(|(x, bic)| (format_credit(x, (bic, None)), "ACSC")));
+}
+
+/// Returns the status of a settled pacs.008 as a leg of a new link, once `member` settles for its creditor bank.
+fn submit_settled_payment_as_leg(member: AccountId) -> String {
+    let fixture = Fixture::new(Uetr);
+    let text = PACS008.replace("BKABZZ00", "CREDZZ00");
+    move_bank(&fixture, Some(CREDITOR));
+    fixture.settle_message(DEBTOR, &text);
+    move_bank(&fixture, Some(member));
+    let own_leg = Transfer::new(member, EUR, 12_550).with_id(derive_transfer_id(UETR));
+    let legs = vec![(DEBTOR, own_leg), (AccountId(3), Transfer::new(DEBTOR, EUR, 7))];
+    let configuration = fixture.access_chain(|chain| chain.get_configuration());
+    let mut message =
+        PreparedMessage::new(Routing::new(&configuration, START_TIME_MS), DEBTOR, &text.into());
+    message.link_transactions(MessageLink::Document(LinkDocument::new(legs, None).unwrap()));
+    fixture.run_session(DEBTOR, async |x| summarize_report(&message.settle_transactions(x).await))
+}
+
+/// The comparison with an entry that has another creditor ignores the link.
+#[test]
+#[should_panic(expected = "the unpaid link is reported as settled")]
+fn known_issue_a_settled_payment_matches_a_leg_of_any_link_after_its_bank_has_moved() {
+    assert_eq!(submit_settled_payment_as_leg(CREDITOR), "RJCT AM05 ORIGINAL-ACSC");
+    let status = submit_settled_payment_as_leg(NEW_MEMBER);
+    assert_ne!(status, "ACSC", "the unpaid link is reported as settled");
+}
+
+/// Returns the status of a pacs.009 with its own `UETR` and `TxId` after an equal pacs.008, once `member` settles for
+/// their creditor bank.
+fn submit_exempt_payment(member: AccountId) -> String {
+    let fixture = Fixture::with_elements([Uetr, EndToEndId]);
+    let format_payment = |credit_type, number| {
+        let (uetr, transaction_id) = (Some(Uuid(number)), Some(Tx(number)));
+        let credit = Credit { credit_type, uetr, transaction_id, ..Credit::new(1) };
+        format_message(DEBTOR, &[credit.into()]).replace("BKABZZ00", "CREDZZ00")
+    };
+    move_bank(&fixture, Some(CREDITOR));
+    fixture.settle_message(DEBTOR, &format_payment(CreditType::Pacs008, 1));
+    move_bank(&fixture, Some(member));
+    summarize_report(&fixture.submit_message(DEBTOR, &format_payment(CreditType::Pacs009, 2)))
+}
+
+/// The search looks up the type key even if the payment's group has no room for it.
+#[test]
+#[should_panic(expected = "the exempt payment is refused")]
+fn known_issue_a_payment_with_two_keys_counts_as_a_copy_after_its_bank_has_moved() {
+    assert_eq!(submit_exempt_payment(CREDITOR), "ACSC");
+    assert_eq!(submit_exempt_payment(NEW_MEMBER), "ACSC", "the exempt payment is refused");
+}
+
+/// Returns the status of a pacs.009 that copies two attempts of a pacs.008. [`CREDITOR`] has rejected the first, and the
+/// second has paid `member`.
+fn submit_copy_of_two_attempts(member: AccountId) -> String {
+    let fixture = Fixture::with_elements([Uetr, EndToEndId]);
+    let format_payment = |credit_type, uetr| {
+        let credit = Credit { credit_type, uetr, transaction_id: None, ..Credit::new(1) };
+        format_message(DEBTOR, &[credit.into()]).replace("BKABZZ00", "CREDZZ00")
+    };
+    let [first, second] = [1, 2].map(|x| format_payment(CreditType::Pacs008, Some(Uuid(x))));
+    let instrument = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt";
+    move_bank(&fixture, Some(CREDITOR));
+    fixture.submit_message(DEBTOR, &first.replace("<IntrBkSttlmAmt", instrument));
+    let id = Uuid(1).derive_id();
+    let entry = fixture.access_chain(|x| x.find_entry(DEBTOR, id).unwrap().certified.clone());
+    submit_transfer(&fixture, CREDITOR, Transfer::new_answer(&entry, Some(ReasonCode(*b"AC06"))));
+    move_bank(&fixture, Some(member));
+    fixture.settle_message(DEBTOR, &second);
+    summarize_report(&fixture.submit_message(DEBTOR, &format_payment(CreditType::Pacs009, None)))
+}
+
+/// The search stops at the type key under the former member.
+#[test]
+#[should_panic(expected = "the copy names the rejected attempt")]
+fn known_issue_a_copy_names_a_rejected_attempt_if_a_later_one_has_paid_the_new_member() {
+    assert_eq!(submit_copy_of_two_attempts(CREDITOR), "RJCT AM05 ORIGINAL-ACSC");
+    let status = submit_copy_of_two_attempts(NEW_MEMBER);
+    assert_ne!(status, "RJCT AM05 ORIGINAL-RJCT-AC06", "the copy names the rejected attempt");
 }
