@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, path::PathBuf, sync::Arc};
 use anyhow::ensure;
 use pelham_config::{ValidatorConfig, load_network, load_secret};
 use pelham_execution::{Audit, AuditError, AuditReport, StoreError};
-use pelham_runtime::{ArchiveOwner, attach_archive, check_directory_owner};
+use pelham_runtime::{ArchiveOwner, RuntimeError, attach_archive, check_directory_owner};
 use pelham_storage::{ArchiveFailure, DiskFileSystem, StorageError};
 use pelham_types::{CurrencyCode, ValidatorIndex, client_protocol::OBSERVER};
 use serde::Serialize;
@@ -85,7 +85,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     );
     check_directory_owner(&local, &network, index)?;
     let file_system =
-        attach_archive(Arc::new(local), archive_url.as_deref(), key_file.as_deref(), owner)?;
+        match attach_archive(Arc::new(local), archive_url.as_deref(), key_file.as_deref(), owner) {
+            Err(RuntimeError::Storage(error)) if error.is_data_loss() => {
+                let detail = Detail::Failed { reason: error.to_string() };
+                arguments.output.print_value(&Verdict { valid: false, detail })?;
+                return Ok(Exit::from_success(false));
+            }
+            result => result?,
+        };
     file_system.follow_catalog();
     // This fails only if the niceness is higher already.
     _ = rustix::process::setpriority_process(None, NICENESS);

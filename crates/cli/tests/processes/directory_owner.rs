@@ -49,3 +49,14 @@ fn file_of_a_later_release_is_refused_with_exit_code_2() {
         files.get(name).map_or_else(|| fs::remove_file(&path), |x| fs::write(&path, x)).unwrap();
     }
 }
+
+#[test]
+fn audit_reports_two_damaged_catalogs_as_an_invalid_ledger() {
+    let test = TestCluster::create();
+    let directory = test.cluster.get_data_directory(ValidatorIndex(0));
+    for name in ["archive.catalog", "archive.catalog.copy"] {
+        fs::write(directory.join(name), b"damaged").unwrap();
+    }
+    let result = test.run_command("audit --config cluster/members/0/validator.toml").expect_exit(1);
+    assert!(result.stdout.starts_with("invalid ledger: archive.catalog is damaged"), "{result:#?}");
+}

@@ -9,7 +9,7 @@ use pelham_execution::{
     },
 };
 use pelham_faultfs::MemoryFileSystem;
-use pelham_storage::{Access, FileSystem, Log, StorageError, state_file};
+use pelham_storage::{Access, FileSystem, Log, LogPosition, LogReader, StorageError, state_file};
 use pelham_types::{
     Height,
     peer_protocol::{BundleAddress, PeerRequest, PeerResponse},
@@ -221,6 +221,22 @@ fn damage_in_a_log_record_of_no_block_affects_no_height() {
     assert!(disk.corrupt_byte("log.00000000.segment", 4096 + 50));
     assert!(!find_damage(&validator));
     assert_complete(&disk, &chain, "a record of no block");
+}
+
+/// See `journal/bug-audit-skips-log-records.md`.
+#[test]
+#[should_panic(expected = "the audit passes a log that a replay cannot read")]
+fn known_issue_audit_passes_a_log_that_a_replay_cannot_read() {
+    let (chain, disk) = (build_chain(40), MemoryFileSystem::new(1));
+    let mut validator = open_validator(&disk, &chain).unwrap();
+    validator.catch_up(&chain, true).unwrap();
+    validator.write_checkpoint().unwrap();
+    let is_replayable =
+        || LogReader::open(disk.clone(), "log", LogPosition::START, |_, _| ()).is_ok();
+    // The byte is in the checksum of the first group's start frame.
+    assert!(is_replayable() && disk.corrupt_byte("log.00000000.segment", 6) && !is_replayable());
+    let result = audit_directory(disk.clone(), chain.network.clone(), OWN_INDEX);
+    assert!(result.is_err(), "the audit passes a log that a replay cannot read");
 }
 
 #[test]
