@@ -107,7 +107,7 @@ At 0f8cd115, which has that later change, the model check and 12,000 fresh simul
 
 A first start failed, because generating the hour's load takes over a minute. The archives were in memory, and on three machines their oldest objects moved to disk behind symbolic links to make room.
 
-**Answer.** [The manual](../docs/internals/long-run.md#the-last-run) has the figures. The step after a lost disk did not last. Memory still rose by 124 to 273 MB, which was not traced; the ID filters grow too. The rising descriptors were no leak: `VolatileFileSystem` keeps one for each file, and the ID chain gains files.
+**Answer.** [The manual](../docs/internals/long-run.md#the-last-run) has the figures. The step after a lost disk did not last. Memory still rose by 124 to 273 MB, which was [traced later](memory-growth.md). The rising descriptors were no leak: `VolatileFileSystem` keeps one for each file, and the ID chain gains files.
 
 ## Sixth cluster
 
