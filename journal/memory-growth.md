@@ -26,9 +26,9 @@ The validator is unchanged.
 
 | option | why not |
 | --- | --- |
-| smaller filters by default | new random ids would read the disk earlier. With 8 MiB, a run on an overloaded machine fell behind from 7 million transfers on, and had answered 16.6 of 19.8 million at the end of the load. We did not isolate that cause |
+| smaller filters by default | new random ids would read the disk earlier. A run with 8 MiB [failed](#a-failed-run) |
 | a shorter purge delay, or no huge pages | not tried. Both were [chosen](fresh-memory.md) [for speed](huge-pages.md), and the manual asks for 4 GiB |
-| leaving the filters out of the verdict | it would loosen the test. `--max-id-filter-bytes 33554432` fills them before the first window |
+| leaving the filters out of the verdict | it would loosen the test. `--max-id-filter-bytes 33554432` fills them before the first window, at the price of disk reads |
 
 ## Before and after
 
@@ -36,3 +36,9 @@ The fix of the emulation lowered the peaks of validators 1 and 2 from 1,060 and 
 Their second tenth precedes the filling of the caches, so the rise from it was 15 to 50% before and 13 to 60% after. From the third tenth it was 9 to 14% and 6 to 14%, of which the filters take about 45 MB.
 
 **The hour has not run again.** With the default limit, its filters alone still add about 17%.
+
+## A failed run
+
+A third run had `--max-id-filter-bytes 8388608`, at load averages of 130 to 170 on a shared disk. It fell behind from 7 million transfers on, and settled 25,171/s with a p99 of 296 s. Every verdict but that of memory was `BROKEN`.
+All receipts and payloads arrived. Its one violation was `validator 1 stopped at height 0 of 13018`: that validator was still catching up after its power loss, and its log shows it ready eight minutes after its start.
+The ID look-ups took three times the CPU time of the profiled `long-run`, so we suspect their disk reads. That was not isolated. Validator 3's memory went from 686 MB in the third tenth to 771 in the last, during that backlog.
