@@ -120,7 +120,9 @@ impl LedgerClock {
         let is_precise = skew_ms <= MAX_PRECISE_LAG_MS || range_ms.contains(&local_ms);
         // A read that is much shorter than the skew shows a wrong local clock instead.
         let max_duration_ms = (skew_ms / 2).clamp(MAX_PRECISE_LAG_MS, MAX_CONFIRMING_SKEW_MS);
-        let is_delayed = !is_precise && duration > Duration::from_millis(max_duration_ms);
+        // A local clock that is slow by the delay agrees with a delayed reading, so `duration` counts then too.
+        let max_duration_ms = if is_precise { MAX_CONFIRMING_SKEW_MS } else { max_duration_ms };
+        let is_delayed = duration > Duration::from_millis(max_duration_ms);
         self.is_reading_discarded = is_delayed && !self.is_reading_discarded;
         if !self.is_reading_discarded {
             self.record_quorum_time(range_ms);
@@ -387,7 +389,8 @@ mod tests {
             (20_000, 250, 3000, true),
             (-3000, 250, 900, false),
             (-200, 250, 400, false),
-            (5, 0, 3000, false),
+            (5, 0, 1000, false),
+            (5, 0, 1001, true),
         ] {
             let mut clock = LedgerClock::new(3);
             let start_ms = HOUR_MS.saturating_add_signed(skew_ms);
@@ -414,12 +417,19 @@ mod tests {
         assert!(clock.quorum_time.is_none(), "a delayed reading was recorded");
     }
 
+    #[test]
+    fn slow_local_clock_confirms_no_long_read() {
+        let (mut clock, slow_ms) = (LedgerClock::new(3), HOUR_MS - 3000);
+        clock.handle_reading(slow_ms..=slow_ms + 250, Duration::from_secs(3), slow_ms);
+        assert!(clock.quorum_time.is_none(), "a delayed reading was recorded");
+    }
+
     /// See `journal/bug-slow-clock-confirms-delayed-reading.md`.
     #[test]
     #[should_panic(expected = "a delayed reading was recorded")]
-    fn known_issue_slow_local_clock_confirms_a_delayed_reading() {
-        let (mut clock, slow_ms) = (LedgerClock::new(3), HOUR_MS - 3000);
-        clock.handle_reading(slow_ms..=slow_ms + 250, Duration::from_secs(3), slow_ms);
+    fn known_issue_slow_local_clock_confirms_a_delay_of_up_to_a_second() {
+        let (mut clock, slow_ms) = (LedgerClock::new(3), HOUR_MS - 900);
+        clock.handle_reading(slow_ms..=slow_ms + 250, Duration::from_millis(900), slow_ms);
         assert!(clock.quorum_time.is_none(), "a delayed reading was recorded");
     }
 
