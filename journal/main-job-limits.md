@@ -75,7 +75,8 @@ A profile of 60 validators at 7,000/s had 10% in decoding and reading chunks for
 | afa333ad | 21.6; 21.8; 18.4 | 4,306; 1,868; 4,702 | 1,801 (cold); 1,243; 1,264 |
 | dbcab1c7 | 23.9; 20.4; 15.3 | 3,093; 4,802; 3,539 | 1,103; 1,164; 1,120 |
 
-[The manual](../docs/internals/performance-one-machine.md) compares dbcab1c7 with 0.7.0 and with the baseline 87b7fee. The baseline's first timed run lost a fifth of the machine to the host, left a quarter of its transfers unanswered, and reported 14 violations. Their text was not kept.
+[The manual](../docs/internals/performance-one-machine.md#the-main-job) has later runs, on a machine whose disk kept up. In one of those, 0.7.0 reported seven violations; the only one kept is a validator that had stopped at height 0.
+Beside dbcab1c7, the first timed run of the baseline 87b7fee lost a fifth of the machine to the host, left a quarter of its transfers unanswered, and reported 14 violations. Their text was not kept.
 
 ## pacs.008 on separate machines
 
