@@ -1,7 +1,7 @@
 //! The transactions of a linked message, which are sent together or not at all.
 
 use futures_util::future::{join_all, try_join_all};
-use pelham_client::Transfer;
+use pelham_client::{Transfer, TransferResult};
 use pelham_iso20022::{
     IdElement, Reason, Rejection,
     pacs002::{Status, TransactionStatus},
@@ -9,7 +9,9 @@ use pelham_iso20022::{
 use pelham_types::{Height, MAX_LINK_LEGS, TransferId};
 
 use super::{PreparedMessage, transaction::PreparedTransaction};
-use crate::{Ledger, LinkDocument, OwnLegs, Unavailable, link_document::find_conflict_height};
+use crate::{
+    Ledger, LinkDocument, OwnLegs, Unavailable, legacy, link_document::find_conflict_height,
+};
 
 /// What the transactions of a message are linked with.
 #[derive(Clone, Debug)]
@@ -164,9 +166,23 @@ async fn submit_legs(
             return statuses;
         }
     }
-    let reports =
-        legs.iter().zip(results).map(|((item, id), x)| item.report_result(ledger, *id, x));
+    // With an unknown result, the link has not been compared with the certified one.
+    let has_unknown_result = results.iter().any(|x| matches!(x, TransferResult::Unknown));
+    let reports = legs.iter().zip(results).map(|((item, id), result)| async move {
+        match is_conflict_with_payment(&result) {
+            true if has_unknown_result => Err(Unavailable),
+            // The payment is no leg of this link, so an equal payload does not make the transaction a repeat.
+            true => item.report_compared_result(ledger, *id, result).await,
+            false => item.report_result(ledger, *id, result).await,
+        }
+    });
     join_all(Vec::from_iter(reports)).await
+}
+
+/// Returns whether `result` is a conflict with a settled, reserved or queued payment that is no legacy entry.
+fn is_conflict_with_payment(result: &TransferResult) -> bool {
+    matches!(result, TransferResult::Conflict(entry)
+        if entry.get_outcome().takes_keys() && !legacy::is_payment(entry.get_entry()))
 }
 
 /// An earlier copy may have been sent while all legs were valid. So a valid leg is rejected only once

@@ -302,6 +302,16 @@ impl PreparedTransaction {
             }
             result => result,
         };
+        self.report_compared_result(ledger, id, result).await
+    }
+
+    /// Like [`Self::report_result`], but a conflict in `result` stands whatever its entry's payload states.
+    pub async fn report_compared_result(
+        &self,
+        ledger: &impl Ledger,
+        id: TransferId,
+        result: TransferResult,
+    ) -> Result<TransactionStatus, Unavailable> {
         let result = match self.is_resolution {
             true => Box::pin(resolve_result(ledger, result)).await,
             false => result,

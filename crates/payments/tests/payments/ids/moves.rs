@@ -145,13 +145,11 @@ fn submit_settled_payment_as_leg(member: AccountId) -> String {
     fixture.run_session(DEBTOR, async |x| summarize_report(&message.settle_transactions(x).await))
 }
 
-/// The comparison with an entry that has another creditor ignores the link.
 #[test]
-#[should_panic(expected = "the unpaid link is reported as settled")]
-fn known_issue_a_settled_payment_matches_a_leg_of_any_link_after_its_bank_has_moved() {
+fn a_settled_payment_is_no_leg_of_another_link_after_its_bank_has_moved() {
     assert_eq!(submit_settled_payment_as_leg(CREDITOR), "RJCT AM05 ORIGINAL-ACSC");
     let status = submit_settled_payment_as_leg(NEW_MEMBER);
-    assert_ne!(status, "ACSC", "the unpaid link is reported as settled");
+    assert_eq!(status, "RJCT AM05 ORIGINAL-ACSC", "the unpaid link is reported as settled");
 }
 
 /// Returns the status of a pacs.009 with its own `UETR` and `TxId` after an equal pacs.008, once `member` settles for
