@@ -163,10 +163,25 @@ impl PreparedTransaction {
         let (elements, is_unique) =
             (ledger.get_known_elements(), ledger.has_unique_transaction_id());
         let keys = self.transaction.list_keys(id, self.payment.as_ref(), elements, is_unique);
-        // With two keys, it has used up its `UETR` and its `TxId`.
-        let type_key = (self.payment.as_ref().filter(|_| keys.len() < MAX_GROUP_KEYS))
-            .and_then(|payment| self.transaction.derive_type_key(payment, elements, is_unique));
+        let type_key =
+            self.payment.as_ref().and_then(|x| self.derive_group_type_key(x, &keys, ledger));
         self.build_transfer(ledger, id).with_keys(keys.into_iter().chain(type_key))
+    }
+
+    /// Returns the type key of the transaction as `payment`, if its group has room for it beside `keys`.
+    /// With two keys, it has used up its `UETR` and its `TxId`.
+    pub fn derive_group_type_key(
+        &self,
+        payment: &Payment,
+        keys: &[TransferId],
+        ledger: &impl Ledger,
+    ) -> Option<TransferId> {
+        if keys.len() >= MAX_GROUP_KEYS {
+            return None;
+        }
+        let (elements, is_unique) =
+            (ledger.get_known_elements(), ledger.has_unique_transaction_id());
+        self.transaction.derive_type_key(payment, elements, is_unique)
     }
 
     /// Returns the transfer under `id`, without keys. If the transaction describes no payment, the

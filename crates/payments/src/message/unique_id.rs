@@ -93,7 +93,8 @@ impl PreparedTransaction {
             (ledger.get_known_elements(), ledger.has_unique_transaction_id());
         for creditor in self.list_other_creditors(ledger, payment.creditor) {
             let former = Payment { creditor, ..payment };
-            let type_key = transaction.derive_type_key(&former, elements, is_unique);
+            let keys = transaction.list_keys(id, Some(&former), elements, is_unique);
+            let type_key = self.derive_group_type_key(&former, &keys, ledger);
             for key in
                 transaction.derive_regeneration_key(&former, elements).into_iter().chain(type_key)
             {

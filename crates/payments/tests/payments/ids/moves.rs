@@ -167,10 +167,8 @@ fn submit_exempt_payment(member: AccountId) -> String {
     summarize_report(&fixture.submit_message(DEBTOR, &format_payment(CreditType::Pacs009, 2)))
 }
 
-/// The search looks up the type key even if the payment's group has no room for it.
 #[test]
-#[should_panic(expected = "the exempt payment is refused")]
-fn known_issue_a_payment_with_two_keys_counts_as_a_copy_after_its_bank_has_moved() {
+fn a_payment_with_two_keys_stays_exempt_after_its_bank_has_moved() {
     assert_eq!(submit_exempt_payment(CREDITOR), "ACSC");
     assert_eq!(submit_exempt_payment(NEW_MEMBER), "ACSC", "the exempt payment is refused");
 }
