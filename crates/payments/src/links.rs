@@ -86,7 +86,7 @@ async fn find_later_attempt(
     Ok(key)
 }
 
-fn has_failed(payment: &CertifiedEntry) -> bool {
+pub(crate) fn has_failed(payment: &CertifiedEntry) -> bool {
     payment.get_outcome().is_final() && payment.get_outcome() != Outcome::Settled
 }
 

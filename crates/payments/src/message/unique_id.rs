@@ -13,7 +13,7 @@ use super::transaction::PreparedTransaction;
 use crate::{
     Ledger, Unavailable,
     legacy::{self, Content},
-    links::{find_keyed_entry, follow_links},
+    links::{find_keyed_entry, follow_links, has_failed},
 };
 
 /// What the holder of a transaction's reusable `TxId`, or of its key under another creditor, is to that transaction.
@@ -81,7 +81,8 @@ impl PreparedTransaction {
     }
 
     /// Returns the key of the payment of which the transaction `id` is a copy, if that has paid an earlier member of the
-    /// creditor bank. A copy key covers the member.
+    /// creditor bank. A copy key covers the member. If that payment has failed, an attempt under another member that has
+    /// not failed takes precedence.
     async fn find_key_of_former_creditor(
         &self,
         ledger: &impl Ledger,
@@ -91,7 +92,13 @@ impl PreparedTransaction {
         let (transaction, member) = (&self.transaction, ledger.get_member());
         let (elements, is_unique) =
             (ledger.get_known_elements(), ledger.has_unique_transaction_id());
-        for creditor in self.list_other_creditors(ledger, payment.creditor) {
+        let mut failed_key = None;
+        let creditors = self.list_other_creditors(ledger, payment.creditor);
+        for creditor in creditors.into_iter().chain([payment.creditor]) {
+            // The ledger checks the keys under the current member, unless `failed_key` replaces them.
+            if creditor == payment.creditor && failed_key.is_none() {
+                break;
+            }
             let former = Payment { creditor, ..payment };
             let keys = transaction.list_keys(id, Some(&former), elements, is_unique);
             let type_key = self.derive_group_type_key(&former, &keys, ledger);
@@ -113,12 +120,17 @@ impl PreparedTransaction {
                         _ => true,
                     },
                 };
-                if is_copy {
+                if !is_copy {
+                    continue;
+                }
+                let entry = ledger.find_entry(member, key, 0).await?.ok_or(Unavailable)?;
+                if !has_failed(&follow_links(ledger, entry).await?) {
                     return Ok(Some(key));
                 }
+                failed_key.get_or_insert(key);
             }
         }
-        Ok(None)
+        Ok(failed_key)
     }
 
     /// Returns each member but `creditor` that an earlier payment to the transaction's creditor bank may have paid.

@@ -193,11 +193,9 @@ fn submit_copy_of_two_attempts(member: AccountId) -> String {
     summarize_report(&fixture.submit_message(DEBTOR, &format_payment(CreditType::Pacs009, None)))
 }
 
-/// The search stops at the type key under the former member.
 #[test]
-#[should_panic(expected = "the copy names the rejected attempt")]
-fn known_issue_a_copy_names_a_rejected_attempt_if_a_later_one_has_paid_the_new_member() {
+fn a_copy_names_the_later_attempt_that_has_paid_the_new_member() {
     assert_eq!(submit_copy_of_two_attempts(CREDITOR), "RJCT AM05 ORIGINAL-ACSC");
     let status = submit_copy_of_two_attempts(NEW_MEMBER);
-    assert_ne!(status, "RJCT AM05 ORIGINAL-RJCT-AC06", "the copy names the rejected attempt");
+    assert_eq!(status, "RJCT AM05 ORIGINAL-ACSC", "the copy names the rejected attempt");
 }
