@@ -162,7 +162,10 @@ async fn submit_legs(
         let reports =
             legs.iter().zip(entries).map(|((item, id), x)| item.report_entry(ledger, *id, x));
         let statuses = join_all(Vec::from_iter(reports)).await;
-        if statuses.iter().flatten().all(|status| status.original.is_none()) {
+        // An unverified repeat also has an `original`, but is pending.
+        let is_duplicate =
+            |x: &TransactionStatus| matches!(x.status, Status::Rejected(_)) && x.original.is_some();
+        if !statuses.iter().flatten().any(is_duplicate) {
             return statuses;
         }
     }

@@ -77,6 +77,17 @@ fn link_keeps_its_statuses_when_a_creditor_bank_moves_or_leaves_the_directory() 
     assert_eq!(fixture.get_net_paid_amount(), 2 * 12_550);
 }
 
+#[test]
+fn link_is_pending_if_its_payload_key_is_lost_after_a_creditor_bank_has_moved() {
+    let fixture = Fixture::new(Uetr);
+    let submit_link = || submit_pair(&fixture, |x| x.replace("BKABZZ00", "CREDZZ00"));
+    move_bank(&fixture, Some(CREDITOR));
+    assert_eq!(submit_link(), "ACSC, ACSC");
+    move_bank(&fixture, Some(AccountId(2)));
+    fixture.access_chain(|chain| chain.replace_lost_key(DEBTOR));
+    assert_eq!(submit_link(), "PDNG ORIGINAL-ACSC unverified, PDNG ORIGINAL-ACSC unverified");
+}
+
 fn build_trade(own_leg: Transfer, timeout_ms: Option<u32>) -> LinkDocument {
     let legs = vec![(DEBTOR, own_leg), (CREDITOR, Transfer::new(DEBTOR, EUR, 7))];
     LinkDocument::new(legs, timeout_ms).unwrap()
