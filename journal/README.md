@@ -747,6 +747,10 @@ A *superseded* entry describes a mechanism that is gone, though its failure case
 
 **Key runs**
 
+- [Where a validator's memory goes](memory-growth.md)
+- [No scan reads the copies of open payments](damaged-open-payment-copies.md)
+- [The cost of a pacs.008's third entry](cost-of-the-third-entry.md)
+- [The connector's queue stays](connector-queue-comparison.md)
 - [What an overload does, by its bottleneck](overload-by-bottleneck.md)
 - [The largest states and messages, with a kill, a wipe and a backlog](largest-states-and-messages.md)
 - [Why the main job misses its promises on one machine](main-job-limits.md)
@@ -786,6 +790,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A restarted observer refused account reads until the next block](bug-account-read-after-a-restart.md)
 - [A killed observer refuses account reads until it reaches a validator](bug-account-read-after-an-observer-crash.md)
 - [A repeat's added `TxId` stayed unused](bug-added-reference-unused.md)
+- [Alternating victims block the polls of a small network](bug-alternating-victims-block-polls.md)
 - [An answer by `DbtrAgt` made a look-up for each member](bug-answer-searches-each-member.md)
 - [An answer to a reserved return got an earlier return's ACSC](bug-answer-selects-an-earlier-return.md)
 - [An answer got the status of another payment](bug-answer-selects-another-payment.md)
@@ -795,6 +800,8 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [In an archive's outage, look-ups of old payments delayed the answers to recent ones](bug-archived-lookups-block-recent-ones.md)
 - [The check of attachments missed four amounts, and refused honest text](bug-attachment-boundaries.md)
 - [An XML attachment with `<?xml` inside it can be refused](bug-attachment-with-an-inner-declaration-is-refused.md)
+- [The audit reported two damaged catalogs as a wrong argument](bug-audit-catalog-exit-code.md)
+- [The audit passes a batch log that a replay cannot read](bug-audit-skips-log-records.md)
 - [A backfill on a slow link downloaded several copies, and starved an observer](bug-backfill-copies-on-a-slow-link.md)
 - [A backfill missed the surviving heights in the span of a lost one](bug-backfill-skips-the-span-of-a-lost-height.md)
 - [AM05 for a reference of 0.3.0 to 0.6.0 named no payment](bug-bare-duplicate-of-an-old-record.md)
@@ -815,18 +822,24 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A time reset made the connector refuse valid approvals](bug-connector-approvals-after-time-reset.md)
 - [A connector refused a short backlog, and hid a long one](bug-connector-backlog.md)
 - [A control was superseded by an earlier one, and a paused connector undid a later one](bug-control-after-a-halt-is-superseded.md)
+- [A control that waited in an overloaded connector's socket undid a later one](bug-control-in-a-paused-socket.md)
 - [A control's item stopped generated clients](bug-control-violates-schema.md)
 - [An interrupted `pelham control --id` applied twice](bug-control-with-an-id-applies-twice.md)
 - [Concurrent copies paid twice beside an equal open payment](bug-copies-beside-an-open-payment.md)
 - [The copies of open payments filled a disk that was smaller than `max_hot_bytes`](bug-copies-fill-a-small-disk.md)
 - [Copies of late uploads prolonged a large bank's backlog](bug-copies-prolong-a-backlog.md)
 - [A copy paid again after its creditor bank had moved](bug-copy-after-a-move.md)
+- [After a move, a copy paid again if its original had followed an equal payment](bug-copy-behind-an-equal-payment.md)
 - [A pacs.002 or camt.056 with `CpyDplct` COPY took effect](bug-copy-for-information-acts.md)
 - [The key against a copy of the other type refused other payments](bug-copy-key-refuses-another-payment.md)
+- [The search for a copy's original after a move missed copies, and refused other payments](bug-copy-names-a-moved-bank.md)
 - [A copy of a settled payment gets `ORIGINAL-RJCT`](bug-copy-names-a-rejected-original.md)
 - [A copy paid again under another `unique_transaction_id`](bug-copy-under-another-setting.md)
+- [A copy with another type and `UETR` paid again](bug-copy-with-another-type-and-uetr.md)
 - [Two settings let a copy pay again](bug-copy-without-a-common-key.md)
 - [A connector that lacked CPU time read a whole body before it refused it](bug-cpu-refusal-follows-the-body.md)
+- [A CSV row with a rewritten id paid again after its creditor bank had moved](bug-csv-copy-after-a-move.md)
+- [A CSV file that ends at the comma of an unquoted amount pays a part of it](bug-csv-cut-at-a-comma.md)
 - [With `--intact-ids`, `42` paid again after `0042`](bug-csv-rewritten-number.md)
 - [A comma in an earlier column paid that column's digits](bug-csv-shifted-amount.md)
 - [A total over two currencies, or a subtotal, was paid](bug-csv-totals.md)
@@ -834,12 +847,15 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A delayed `pelham control --id` denied the effect of its recorded id](bug-delayed-control-denies-its-recorded-id.md)
 - [A delayed `pelham control --id` undid a later request](bug-delayed-control-with-an-id.md)
 - [A deleted retired key hid the revocation of the current one](bug-deleted-retired-key-hides-a-revocation.md)
+- [A segment that differs from its object blocked every move](bug-differing-segment-blocks-moves.md)
 - [A directory entry was ignored, or taken for another](bug-directory-pays-another-member.md)
 - [A disconnection dropped half of a list of answers](bug-disconnection-drops-answers.md)
 - [Copies of late pushes kept a creditor's link saturated](bug-downlink-stays-saturated.md)
 - [A corrected name in a dated directory entry closed the ids of early messages](bug-edited-entry-closes-an-id.md)
 - [An emptied token file revoked nothing](bug-emptied-token-file.md)
+- [A lost disk seemed to take 1 GB more memory](bug-emulated-page-cache-counts-as-memory.md)
 - [A payment that had ended was reported as open](bug-ended-payment-reported-open.md)
+- [After a move, a payment with two keys counts as a copy of the other type](bug-exempt-payment-after-a-move.md)
 - [Failed syncs discarded intact logs](bug-failed-syncs-discard-intact-logs.md)
 - [A test with a wrong clock read the previous command's report](bug-faketime-wrapper-in-tests.md)
 - [A false list of used ids delays new transfers](bug-false-used-ids-delay-new-transfers.md)
@@ -869,9 +885,15 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A wrong clock paid a participant's former member](bug-local-clock-routes-payments.md)
 - [A message of up to 1 MiB blocked its worker's freezes and answers](bug-long-message-blocks-its-worker.md)
 - [Two checks had been loosened after failing runs](bug-loosened-checks.md)
+- [A stream called a payload lost that the archives held](bug-lost-before-import.md)
 - [A lost first entry stopped a live stream for good](bug-lost-first-entry-stops-stream.md)
+- [A lost plan blocks committee changes](bug-lost-plan-blocks-committee-changes.md)
+- [A stream called a payload lost while the archives were unmounted](bug-lost-with-an-empty-mount-point.md)
 - [Lying standbys kept a small bank's median latency too low](bug-low-median-latency.md)
+- [Steps of the manual that failed](bug-manual-steps-that-fail.md)
+- [After the loss of many batches, only some heights were marked as unrecoverable](bug-many-lost-batches-stay-unmarked.md)
 - [Mesh repeats sustain congestion](bug-mesh-repeats-sustain-congestion.md)
+- [After a move, a copy paid again if its original had only its `TxId` as a key](bug-moved-original-without-a-copy-key.md)
 - [A resent notice was delivered again, or rejected, after an undated move](bug-notice-after-an-undated-move.md)
 - [A camt.056 was rejected after a move, although it cancelled its payment](bug-notice-rejected-after-a-move.md)
 - [A stream from the observer delivered nothing on a slow link](bug-observer-page-on-a-slow-link.md)
@@ -884,14 +906,17 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [The open business date was refused](bug-open-business-date-refused.md)
 - [The copies of open payments filled the disk](bug-open-payment-copies-fill-the-disk.md)
 - [`cancel` and `accept` exited with 1 for an open payment](bug-open-payment-exit-code.md)
+- [Open payments could exceed a checkpoint](bug-open-payments-exceed-a-checkpoint.md)
 - [A generated Java client could not read an account with a monthly limit](bug-openapi-window-and-503.md)
 - [Another camt.050 got ACSC, and was not booked](bug-other-liquidity-transfer-booked.md)
+- [Overdue repeats slowed paused validators](bug-overdue-repeats-slow-paused-validators.md)
 - [A change of over 128 KiB stayed `unknown`](bug-oversized-change-stays-unknown.md)
 - [A moved bank's own `ClrSysRef` withheld its two-phase payloads](bug-own-clearing-reference-after-a-move.md)
 - [A client never returned to its own validator](bug-own-gateway-not-reconnected.md)
 - [An honest connector skipped an indirect participant's limit](bug-participant-limit-skipped.md)
 - [A removed member's participant could not move under rule version 4](bug-participant-of-a-removed-member-cannot-move.md)
 - [A pause of pushes added the own validator's payloads to a full link](bug-pause-drops-own-pushes.md)
+- [A pause during a read of the clocks shortened later timeouts](bug-pause-shortens-timeouts.md)
 - [A control that waits in a paused connector can still undo a later one](bug-paused-connectors-reorder-controls.md)
 - [A long pacs.002 waited for the end of a connector's overload](bug-paused-socket-reads-once.md)
 - [A delivered payload stated another amount](bug-payload-hides-another-amount.md)
@@ -908,9 +933,11 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A large history record made a block's payloads unreadable](bug-record-budget.md)
 - [A message got RJCT from the directory, and then settled](bug-rejected-by-directory-then-settled.md)
 - [A camt.056 got HTTP 400 after it had cancelled a payment](bug-rejected-camt056-cancels.md)
+- [After a move, a copy names a rejected attempt although a later one has settled](bug-rejected-original-after-a-move.md)
 - [A return got RJCT after an undated move, and its earlier copy settled](bug-rejected-return-settles-after-a-move.md)
 - [An `accept` that timed out told the creditor to close its own id](bug-remedy-resolves-creditors-id.md)
 - [`member remove` did not check open payments](bug-removal-check-ignores-open-payments.md)
+- [A removed limit was printed as 92233720368547758.07 EUR](bug-removed-limit-shows-an-amount.md)
 - [The callers of an authority's new key were refused](bug-renewed-authority-is-refused.md)
 - [Chunk repair saturates a shared link](bug-repair-saturates-a-shared-link.md)
 - [A large message of queued or two-phase payments never got its final answer](bug-repeat-of-open-payments-never-ends.md)
@@ -928,7 +955,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [A CSV file or a payment to a new member lost its outcome](bug-retry-after-directory-change.md)
 - [A retry after a move in the directory lost its outcome](bug-retry-after-directory-move.md)
 - [A return was refused after some changes of the directory](bug-return-after-a-bank-has-left.md)
-- [A return that repeats a reservation's own `ClrSysRef` returns an earlier transfer](bug-return-repeats-own-clearing-reference.md)
+- [A return that repeats a reservation's own `ClrSysRef` returned an earlier transfer](bug-return-repeats-own-clearing-reference.md)
 - [A return to a branch pays its head office's member, or is refused](bug-return-to-a-branch-selects-the-head-office.md)
 - [Open payments outlived a key's revocation](bug-revoked-key-open-payments.md)
 - [Each valid key rotation copied and encoded the configuration](bug-rotations-copy-the-configuration.md)
@@ -939,11 +966,14 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [An upgrade rewrote the history of release 0.7.0](bug-rule-version-4-changed.md)
 - [A restart could keep a second proposal from being verified](bug-second-proposal-not-verified.md)
 - [Acceptances, queued payments and legs that were sent after their deadline settled](bug-settled-after-deadline.md)
+- [After a move, a settled payment matches a leg of any link](bug-settled-payment-matches-any-link.md)
 - [A pause of under 2 s reordered controls](bug-short-pause-reorders-controls.md)
 - [With one honest gateway, a false list of used ids was never refuted](bug-silent-gateways-uphold-used-ids.md)
+- [A slow local clock confirms a delayed reading](bug-slow-clock-confirms-delayed-reading.md)
 - [A slow reading of the network's time served for too long](bug-slow-clock-reading-serves-too-long.md)
 - [A snapshot with many open payments never loaded over a slow link](bug-snapshot-restarts-on-slow-link.md)
 - [A stopped validator's reading moved ledger time](bug-stale-clock-reading.md)
+- [A validator with a hung batch log had the phase `ready`](bug-stalled-validator-is-ready.md)
 - [A registration changed the final status of a pacs.028](bug-status-before-registration.md)
 - [A pacs.028 by a reusable `TxId` got AB03, and its payment then settled](bug-status-by-a-reusable-transaction-id.md)
 - [A pacs.028 by location got another payment's ACSC](bug-status-request-by-location-has-no-direction.md)

@@ -73,7 +73,7 @@ The two commits ran alternately. dbcab1c7 lacks only a later change to how a cli
 | no faults, 15,000 retries/s, afa333ad | 268 | 545 | 426 | 0 | 545 | 69 | 28,249 |
 | the same, dbcab1c7 | 237 | 477 | 338 | 0 | 481 | 65 | 28,558 |
 
-Two-phase payments were final with a p99 of 2,922; 13,877; 2,296 ms before, and 12,329; 2,904; 2,417 after. [The manual](../docs/performance.md#the-leak-test) has the leak test and the long run.
+Two-phase payments were final with a p99 of 2,922; 13,877; 2,296 ms before, and 12,329; 2,904; 2,417 after. A run of 330 s under `traffic`† had a p99 of 1,147 ms.
 
 The second largest bank had drawn one of the five worst honest machines. So we then sorted each site's machines by their mean steal time over 31 runs, and gave the best to the largest banks and the worst to the Byzantine validators. That favors the system.
 
@@ -113,7 +113,7 @@ A first start failed, because generating the hour's load takes over a minute. Th
 
 **Question.** What do the later fixes cost or gain under attack on 120 machines? They change the mesh's repeats, the handling of READYs, the connector's queue and the entries of a pacs.008, and one machine saturates before any of that shows.
 
-d62e5c3a and bf7d9fe1 ran alternately, for 10 s under `mixed`. No run was void, and no check found a wrong answer.
+d62e5c3a and bf7d9fe1 ran alternately, for 10 s under `mixed`. No run was void, and no check found a wrong answer. **This cluster and the next two compared [different build profiles](#ninth-cluster), so their answers overstate the losses.**
 
 | case | d62e5c3a: p50 ms | p99 ms | round ms | bf7d9fe1: p50 ms | p99 ms | round ms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -191,3 +191,53 @@ The three programs ran in turn. No run was void, and no check found a wrong answ
 ## Twelfth cluster
 
 **Question.** What are the figures of the final code, three times each and beside release 0.7.0? Does any bank fall behind with lost disks, a key refresh or overload? Is the leak test at chance in a second long run, and how many transfers are late in five minutes of pauses?
+
+The two programs ran alternately. Later commits change only refused copies and links, the discarding of slow clock readings, the archive and the audit. No check found a wrong answer.
+
+| case | p50 ms | p99 ms | small banks' p99 ms | late | payload p99 ms | round ms | worst 5 s, per s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no faults, 0.7.0 | 237; 236; 224 | **7,832**†; **8,782**; 418 | 336; 320; 320 | 70,791; 73,886; 0 | **10,813**; **10,224**; 477 | 62; 62; 62 | 23,199 |
+| the same, eac29701 | 215; 220; 214 | 412†; 442†; 350 | 414; 412; 326 | 0; 0; 0 | 426; 457; 354 | 64; 65; 63 | 28,561 |
+| `random`, 0.7.0 | 752; 692; 704 | **8,061**; **8,290**; **7,471** | 1,327; 1,073; 1,163 | 73,138; 72,277; 64,366 | **9,634**; **9,962**; **9,830** | 145; 141; 139 | 21,706 |
+| the same, eac29701 | 574; 615; 509 | **3,670**; **4,882**; 958 | 1,188; 1,049; 922 | 27,233; 65,084; 0 | **3,703**; **4,850**; 1,286 | 111; 127; 117 | 23,740 |
+| `random`, pacs.008, 0.7.0 | 793; 773; 758 | **11,469**; **9,241**; **7,930** | 1,278; 1,139; 1,172 | 79,684; 70,730; 68,418 | **11,534**; **11,076**; **10,551** | 161; 151; 145 | **19,559** |
+| the same, eac29701 | 780; 728; 643 | **12,255**; **12,059**; **9,372** | 1,229; 1,245; 1,032 | 78,018; 79,487; 63,798 | **12,190**; **11,993**; **9,241** | 153; 150; 119 | **19,798** |
+| `random`, two phases, until reserved, 0.7.0 | 755; 717; 712 | **10,092**; **4,784**; **5,702** | 1,270; 1,122; 1,180 | 76,717; 56,429; 69,124 | **10,813**; **5,112**; **6,619** | 148; 141; 141 | 20,411 |
+| the same, eac29701 | 715; 605; 654 | **6,160**; **2,441**; **6,881** | 1,212; 1,008; 1,012 | 68,927; 6,388; 76,204 | **6,193**; **3,113**; **6,881** | 137; 121; 130 | 21,658 |
+| `rotate` by pauses, 0.7.0 | 948; 721; 725 | 1,851; 1,532; 1,786 | 1,393; 1,556; 1,589 | 2,569; 0; 1,271 | **3,195**; 1,745; 1,827 | 196; 177; 172 | 20,632 |
+| the same, eac29701 | 536; 509; 473 | 1,409†; 1,081†; 987 | 1,090; 1,057; 999 | 267; 0; 0 | 1,556; 1,114; 1,065 | 135; 133; 121 | 26,529 |
+| `random`, three power losses and three wipes, 20 s, 0.7.0 | 438 | 1,606† | 1,319 | 4,065 | 1,999 | 99 | 25,171 |
+| the same, eac29701 | 359 | 1,020 | 913 | 0 | 1,589 | 92 | 27,842 |
+| `random`, a key refresh, 20 s, 0.7.0 | 785 | **14,025** | 1,638 | 155,515 | **19,923** | 152 | **19,918** |
+| the same, eac29701 | 539 | 1,851 | 1,172 | 3,288 | 1,909 | 112 | 26,161 |
+
+Two-phase payments were final with a p99 of 11,116; 6,025; 7,352 ms before, and 6,758; 3,891; 8,544 after. At an offered 120,000/s, the worst 5 s settled 51,718†/s before and 50,628/s after.
+
+The largest bank's machine was saturated, so we then sorted each site's machines by 4 s of `gzip` on all cores. We had taken that machine for a slow one, but it was only 4% below the median, and the fastest 29% above. That favors the system. 0.7.0 ran once there.
+
+| case | p50 ms | p99 ms | small banks' p99 ms | late | payload p99 ms | round ms | worst 5 s, per s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| no faults, 0.7.0 | 227 | 381 | 340 | 0 | 393 | 64 | 28,535 |
+| the same, eac29701 | 218; 211; 219 | 360; 328; 346 | 350; 342; 377 | 0; 0; 0 | 371; 336; 352 | 65; 64; 66 | 28,399 |
+| `random`, 0.7.0 | 556 | 1,180 | 1,057 | 0 | 1,458 | 134 | 26,938 |
+| the same, eac29701 | 464; 460; 525 | 1,004; 844; 1,016 | 1,130; 905; 1,106 | 0; 0; 0 | 1,090; 1,016; 1,278 | 103; 105; 125 | 26,475 |
+| `random`, pacs.008, 0.7.0 | 685 | 1,401 | 1,294 | 162 | 1,802 | 134 | 26,150 |
+| the same, eac29701 | 539; 571; 516 | 1,081; 1,270; 1,147 | 1,204; 1,036; 971 | 4; 61; 0 | 1,835; 1,786; 1,417 | 113; 123; 110 | 26,088 |
+
+**Answer. No latency target holds in all runs, and a bank still falls behind.**
+
+| case | target p99 | result |
+| --- | --- | --- |
+| no faults | 210 ms | 350 to 442 ms. 0.7.0 let the largest bank collapse in two of three runs, and the final code in none |
+| `random` | 420 ms | On its first machine the largest bank had a p99 of up to 5.6 s, but got every receipt, where 0.7.0 left up to 27,000 unanswered. On a fast one the p99 is 0.8 to 1.0 s |
+| pacs.008 | within 15% of the library | 8, 51 and 13% above it on sorted machines. **On the first machine it is no better than 0.7.0:** the p99 was higher in all three pairs |
+| two phases | 1,000 ms | 2.1 s at best |
+| pauses | 1,000 ms | 1.0 to 1.4 s, against 1.5 to 1.9 |
+| lost disks, a key refresh | nobody falls behind | Nobody did by over 3.1 s, in single runs |
+
+Both runs of five minutes on unchosen machines lack the result of the largest bank's machine, which also replays the ledger. It left no error, and our script ended each process 1 s after its `--linger`, so that is the likely cause. What that bank's own transfers took is unknown.
+Under pauses the largest creditor got only a part of its payloads: 2.65 million were undelivered at the end, and the oldest had waited 225 s. Its machine had 14% idle and 29% steal time. Runs of 10 s had shown nothing, and we did not trace it.
+We repeated `traffic` on the sorted machines: 108 of 9.9 million were late, with a p99 of 1,090 ms. [The leak test](../docs/performance.md#the-leak-test) was at chance against the lowest tag in both runs, so the fourth cluster's p = 0.044 did not repeat.
+**Against the proposer that won, one detector beat chance in the second run**, by 3 points. Lateness explains that without a leak, but we ran no control for it.
+
+The whole cluster took about 460 core-hours.

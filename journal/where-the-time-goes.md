@@ -174,3 +174,29 @@ This supersedes the disk as the cause above: [without any vote log](stragglers.m
 | **the last tenth of the first q voters:** delay; causes of 15% or more | 1; waiting 43%, more work 34% | 1; waiting 42%, more work 29% | 36; more work 31%, silenced 23% | 32; more work 30%, silenced 21% | 31; more work 27%, disk 20%, run queue 16% | 22; more work 37%, disk 19% |
 
 [Starved voters](starved-voters.md#what-stands-in-the-way), [two phases](two-phase-waits.md) and [the main job's limits](main-job-limits.md) say what stands in the way of each target.
+
+## Release 0.8.0
+
+eac29701 in [the twelfth cluster](cluster-runs-0.8.0.md#twelfth-cluster). Each column is the run with the middle p50 of three. On the unchosen machines, the slowest 1% under attack are the largest bank's, and wait for its upload.
+
+| | no faults | attack | attack, sorted machines | pauses |
+| --- | --- | --- | --- | --- |
+| **measured** p50 / p99; round | 215 / 412†; 64 | 574 / 3,670; 111 | 464 / 1,004; 103 | 509 / 1,081†; 133 |
+| **the limit** | 130 / 149; 38 | 138 / 259; 38 | 138 / 259; 38 | 138 / 259; 38 |
+| **a transfer: the typical one / the slowest 1%** |  |  |  |  |
+| admission | 2 / 4 | 2 / 532 | 2 / 2 | 2 / 6 |
+| batching | 61 / 310 | 149 / 3,365 | 129 / 372 | 222 / 1,522 |
+| availability | 57 / 54 | 149 / 60 | 126 / 245 | 95 / 0 |
+| inclusion | 0 / 28 | 36 / 10 | 21 / 110 | 6 / 0 |
+| election | 35 / 37 | 43 / 36 | 43 / 53 | 34 / 0 |
+| notarization | 27 / 19 | 55 / 53 | 56 / 38 | 68 / 42 |
+| certification and receipt | 28 / 55 | 136 / 159 | 80 / 267 | 75 / 0 |
+| **a round, from the first entry: half / 90% / q-th / last** |  |  |  |  |
+| entry | 3 / 6 / 4 / 121 | 10 / 52 / 43 / 87 | 12 / 39 / 36 / 77 | 14 / 27 / 32 / 163 |
+| proposal | 13 / 17 / 14 / 125 | 13 / 43 / 72 / 84 | 15 / 30 / 59 / 66 | 16 / 22 / 329 / 157 |
+| vote | 46 / 54 / 47 / 83 | 61 / 89 / 100 / 117 | 62 / 79 / 94 / 111 | 61 / 71 / 117 / 200 |
+| header_share | 78 / 82 / 79 / 154 | 144 / 190 / 183 / 232 | 145 / 176 / 165 / 214 | 152 / 164 / 194 / 359 |
+| certificate | 101 / 108 / 103 / 377 | 229 / 314 / 278 / 453 | 218 / 300 / 267 / 441 | 266 / 357 / 319 / 1,828 |
+| **frame threads of the first 90%:** computing / sending / disk / waiting | 27% / 9% / 2% / 62% | 26% / 10% / 1% / 62% | 26% / 9% / 1% / 63% | 19% / 8% / 1% / 71% |
+| **steal time** of the median / p90 / busiest machine | 3% / 19% / 64% | 2% / 0% / 8% | 5% / 21% / 46% | 4% / 1% / 56% |
+| **the last tenth of the first q voters:** delay; causes of 15% or more | 1; waiting 36%, more work 24%, slower machine 22% | 20; more work 41%, silenced 20%, slower machine 16% | 18; more work 46%, silenced 27% | 20; slower machine 24%, more work 22%, disk 15% |
