@@ -969,6 +969,7 @@ Each file has one cause: who found it, how it showed, the fix and the test. The 
 - [After a move, a settled payment matches a leg of any link](bug-settled-payment-matches-any-link.md)
 - [A pause of under 2 s reordered controls](bug-short-pause-reorders-controls.md)
 - [With one honest gateway, a false list of used ids was never refuted](bug-silent-gateways-uphold-used-ids.md)
+- [A simulator seed does not finish](bug-simulator-seed-does-not-finish.md)
 - [A slow local clock confirms a delayed reading](bug-slow-clock-confirms-delayed-reading.md)
 - [A slow reading of the network's time served for too long](bug-slow-clock-reading-serves-too-long.md)
 - [A snapshot with many open payments never loaded over a slow link](bug-snapshot-restarts-on-slow-link.md)
